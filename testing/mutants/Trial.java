@@ -43,7 +43,7 @@ final class Trial {
       Pattern.compile(
           "ForkJoinPool.commonPool.*|process reaper.*|CompletableFutureDelayScheduler"
               + "|Cleaner-\\d+|grpc-(default|shared|timer).*|globalEventExecutor.*|PostgreSQL-JDBC.*"
-              + "|HttpClient-.*|(accept|frames|grpc|pulse)-\\d+-\\d+");
+              + "|HttpClient-.*|spare|timers|(accept|frames|grpc|log|pulse)-\\d+-\\d+");
 
   /** Each check may leave such a pool behind, and its classes with it. */
   private static final int MOST_CHECKS = 25;

@@ -38,6 +38,7 @@ final class BorrowedThread implements Executor {
   private final Condition arrived = lock.newCondition();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private boolean borrowing;
+  private boolean ending;
   private volatile @Nullable Thread thread;
 
   BorrowedThread(String name) {
@@ -47,6 +48,17 @@ final class BorrowedThread implements Executor {
   /** The thread that it has at the moment, if any. */
   @Nullable Thread thread() {
     return thread;
+  }
+
+  /** Says that no more tasks are expected, so that it gives its thread back at once. */
+  void end() {
+    lock.lock();
+    try {
+      ending = true;
+      arrived.signal();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** The task must not throw. */
@@ -68,13 +80,12 @@ final class BorrowedThread implements Executor {
 
   private void work() {
     Thread self = Thread.currentThread();
-    if (!self.getName().equals(name)) {
-      self.setName(name);
-    }
+    self.setName(name);
     thread = self;
     for (Runnable task = next(); task != null; task = next()) {
       task.run();
     }
+    self.setName(SPARE);
   }
 
   /** Null means that the thread has been given back. */
@@ -98,7 +109,7 @@ final class BorrowedThread implements Executor {
 
   private void awaitTask() {
     try {
-      for (long left = IDLE_NANOS; left > 0 && tasks.isEmpty(); ) {
+      for (long left = IDLE_NANOS; left > 0 && tasks.isEmpty() && !ending; ) {
         left = arrived.awaitNanos(left);
       }
     } catch (InterruptedException late) {

@@ -1,70 +1,53 @@
 package dev.cenotaph.core;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Ints;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Objects;
 
 /**
  * Every erasure and reopening, in order and hash-linked, on disk with an exact index in memory. The
  * authority holds the original and each store node a copy.
  *
- * <p>One thread appends; any may read. An entry can be looked up by subject no later than {@link
- * #position} shows it. Looking up a subject that was never erased touches no file.
+ * <p>One thread appends; any may read. Looking up a subject that was never erased touches no file.
+ *
+ * <p>The copies on a store node share the files and the index, each through a {@link #view}. A view
+ * moves only when its own thread moves it, and no look-up sees beyond its head. So a gate can rely
+ * on its fences standing still while it judges a write.
  */
 public final class FenceLog implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(FenceLog.class);
-  private static final int LOAD_AT_ONCE = 16;
+  private static final int PAGE = 4 * FenceSegment.BLOCK;
 
-  private final Disk disk;
-  private final byte[] origin;
-  private final FenceIndex index;
-  private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
-  private long indexed;
-  private int syncedSegments;
-  private long syncedThrough;
-  private @Nullable UncheckedIOException failedSync;
-  private volatile long noReopeningAfter;
+  private final FenceFiles files;
+  private final Runnable onClose;
   private volatile LogHead head;
 
   /** Opens the log, up to the first entry that is torn or damaged. */
   public FenceLog(Disk disk, String clusterId) {
-    this.disk = disk;
-    origin = Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asBytes();
-    List<Disk.File> files = openFiles();
-    index = new FenceIndex((files.size() - 1L) * FenceSegment.CAPACITY);
-    long found = bytesOf(files);
-    while (!ended()) {
-      loadNextFew(files);
-    }
-    for (int beyond = files.size() - 1; beyond >= segments.size(); beyond--) {
-      files.get(beyond).close();
-      disk.delete(fileName(beyond));
-    }
-    long dropped = found - bytesOf(files.subList(0, segments.size()));
-    if (dropped > 0) {
-      LOG.warn(
-          "Dropped {} torn or damaged bytes after entry {} of the fence log", dropped, indexed);
-    }
-    // The last segment may hold what a failed sync left to the page cache.
-    last().file().rewrite(0, last().file().size());
-    noReopeningAfter = indexed;
-    head = head(indexed, last().hash());
+    files = new FenceFiles(disk, clusterId);
+    onClose = files::close;
+    head = files.head();
+  }
+
+  private FenceLog(FenceFiles files, Runnable onClose) {
+    this.files = files;
+    this.onClose = onClose;
+    head = files.head();
+  }
+
+  /**
+   * Another log on the same files, which begins with all that they hold. It lasts only as long as
+   * the log that opened them, and closing it does nothing but run {@code closed}.
+   */
+  public FenceLog view(Runnable closed) {
+    return new FenceLog(files, closed);
   }
 
   /** The number of entries, which is the position of the last. */
@@ -80,35 +63,32 @@ public final class FenceLog implements AutoCloseable {
   public LogHead headAt(long position) {
     LogHead now = head;
     checkArgument(position <= now.getPosition(), "The log ends before %s", position);
-    if (position == now.getPosition()) {
-      return now;
-    }
-    return head(position, position == 0 ? origin : segment(position).hashThrough(slot(position)));
+    return position == now.getPosition() ? now : files.headAt(position);
   }
 
   /** The subject's current generation. */
   public long generation(String subject) {
-    return generation(subject, index.candidates(FenceIndex.hash(subject)));
+    return files.generation(subject, candidates(FenceIndex.hash(subject)));
   }
 
   /**
    * The same for an id that lies in an array. It makes no string unless the id may have a fence.
    */
   public long generation(byte[] bytes, int from, int length) {
-    long[] candidates = index.candidates(FenceIndex.hash(bytes, from, length));
+    long[] candidates = candidates(FenceIndex.hash(bytes, from, length));
     return candidates.length == 0
         ? Generations.FIRST
-        : generation(new String(bytes, from, length, StandardCharsets.ISO_8859_1), candidates);
+        : files.generation(
+            new String(bytes, from, length, StandardCharsets.ISO_8859_1), candidates);
   }
 
-  private long generation(String subject, long[] candidates) {
-    for (int i = candidates.length - 1; i >= 0; i--) {
-      Fence fence = get(candidates[i]);
-      if (fence.getSubject().equals(subject)) {
-        return fence.getGeneration();
-      }
+  private long[] candidates(long hash) {
+    long[] all = files.candidates(hash);
+    int seen = all.length;
+    while (seen > 0 && all[seen - 1] > position()) {
+      seen--;
     }
-    return Generations.FIRST;
+    return seen == all.length ? all : Arrays.copyOf(all, seen);
   }
 
   /**
@@ -117,16 +97,16 @@ public final class FenceLog implements AutoCloseable {
    * same hash.
    */
   public boolean surelyStands(String subject, long position) {
-    if (position > noReopeningAfter) {
+    if (position > files.noReopeningAfter()) {
       return true;
     }
-    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    long[] candidates = candidates(FenceIndex.hash(subject));
     return candidates[candidates.length - 1] == position;
   }
 
   /** The position of the subject's latest fence, or 0 if it has none. */
   public long latest(String subject) {
-    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    long[] candidates = candidates(FenceIndex.hash(subject));
     for (int i = candidates.length - 1; i >= 0; i--) {
       if (get(candidates[i]).getSubject().equals(subject)) {
         return candidates[i];
@@ -137,41 +117,32 @@ public final class FenceLog implements AutoCloseable {
 
   /** The positions of the subject's fences, oldest first. The one at index i has generation i+2. */
   public long[] history(String subject) {
-    return Arrays.stream(index.candidates(FenceIndex.hash(subject)))
+    return Arrays.stream(candidates(FenceIndex.hash(subject)))
         .filter(position -> get(position).getSubject().equals(subject))
         .toArray();
   }
 
   /** The {@link #history} of a subject that is known to have a fence. One fence needs no read. */
   public long[] historyOfErased(String subject) {
-    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    long[] candidates = candidates(FenceIndex.hash(subject));
     return candidates.length == 1 ? candidates : history(subject);
   }
 
   public Fence get(long position) {
-    return segment(position).read(slot(position), 1).get(0);
+    return files.get(position);
   }
 
   /** The entries from first to last, both included. */
   public List<Fence> read(long first, long last) {
-    List<Fence> fences = new ArrayList<>();
-    for (long next = first; next <= last; next = first + fences.size()) {
-      int count = (int) Math.min(last - next + 1, FenceSegment.CAPACITY - slot(next));
-      fences.addAll(segment(next).read(slot(next), count));
-    }
-    return fences;
+    return files.read(first, last);
   }
 
   /**
    * Appends, and syncs only if that fills a segment. Each fence must raise its subject's generation
-   * by one.
+   * by one. It is not for a log that has views.
    */
   public void append(List<Fence> fences) {
-    int before = segments.size();
-    append(new FenceBatch(last().hash(), fences));
-    if (segments.size() > before) {
-      sync();
-    }
+    head = files.append(fences);
   }
 
   /**
@@ -179,179 +150,69 @@ public final class FenceLog implements AutoCloseable {
    * loop may call it.
    */
   public boolean appendIfItGives(List<Fence> fences, LogHead wanted) {
-    FenceBatch batch = new FenceBatch(last().hash(), fences);
-    boolean gives = head(position() + fences.size(), batch.end()).equals(wanted);
+    boolean gives =
+        position() + fences.size() == wanted.getPosition()
+            && files.extendTo(wanted, position(), fences);
     if (gives) {
-      append(batch);
+      head = wanted;
     }
     return gives;
   }
 
-  private void append(FenceBatch batch) {
-    List<Fence> fences = batch.fences;
-    checkState(indexed + fences.size() <= FenceTable.MAX_POSITION, "The fence log is full");
-    for (int done = 0; done < fences.size(); ) {
-      int count = Math.min(fences.size() - done, FenceSegment.CAPACITY - last().count());
-      last().append(batch, done, done + count);
-      for (int i = done; i < done + count; i++) {
-        if (i % FenceIndex.PREFETCH == 0) {
-          index.prefetch(batch.idHashes, i);
-        }
-        addToIndex(fences.get(i), batch.idHashes[i]);
-      }
-      if (last().count() == FenceSegment.CAPACITY) {
-        segments.add(new FenceSegment(disk.openUnsynced(fileName(segments.size())), last().hash()));
-      }
-      done += count;
+  /**
+   * Takes in what other views have appended, and gives those entries. They are read only as the
+   * caller goes through them.
+   */
+  public List<Fence> catchUp() {
+    long after = position();
+    LogHead end = files.head();
+    if (end.getPosition() == after) {
+      return List.of();
     }
-    head = head(indexed, last().hash());
-  }
+    int count = Ints.saturatedCast(end.getPosition() - after);
+    head = files.headAt(after + count);
+    return new AbstractList<>() {
+      private List<Fence> page = List.of();
+      private int pageAt;
 
-  private void addToIndex(Fence fence, long hash) {
-    checkState(
-        fence.getGeneration() == generation(fence.getSubject(), index.candidates(hash)) + 1,
-        "The fence at %s does not follow its subject's last",
-        indexed + 1);
-    if (!Generations.isTombstone(fence.getGeneration())) {
-      noReopeningAfter = indexed + 1;
-    }
-    index.add(hash, ++indexed);
+      @Override
+      public Fence get(int index) {
+        if (index < pageAt || index - pageAt >= page.size()) {
+          pageAt = Objects.checkIndex(index, count);
+          page = read(after + index + 1, after + Math.min(count, (long) index + PAGE));
+        }
+        return page.get(index - pageAt);
+      }
+
+      @Override
+      public int size() {
+        return count;
+      }
+    };
   }
 
   /**
    * Makes every entry appended so far durable. Any thread may call it. Once it has failed it always
    * does, because a second sync would pass over what the first dropped.
    */
-  public synchronized void sync() {
-    if (failedSync != null) {
-      throw failedSync;
-    }
-    int count = segments.size();
-    try {
-      segments.stream().limit(count).skip(syncedSegments).forEach(s -> s.file().sync());
-      if (count > syncedSegments + 1) {
-        disk.sync();
-      }
-    } catch (UncheckedIOException e) {
-      failedSync = e;
-      throw e;
-    }
-    for (; syncedSegments < count - 1; syncedSegments++) {
-      segments.get(syncedSegments).cacheHashes(disk, fileName(syncedSegments));
-    }
+  public void sync() {
+    files.sync();
   }
 
   /**
    * Like {@link #sync}, unless an earlier call has covered the position. Many sagas share a log.
    */
-  public synchronized void syncThrough(long position) {
-    if (position > syncedThrough) {
-      long end = position();
-      sync();
-      syncedThrough = end;
-    }
+  public void syncThrough(long position) {
+    files.syncThrough(position);
   }
 
   /** The segments' file names, in order. No file in the folder but the last will change again. */
   public List<String> fileNames() {
-    return IntStream.range(0, segments.size()).mapToObj(FenceLog::fileName).toList();
+    return files.fileNames();
   }
 
   @Override
   public void close() {
-    segments.forEach(segment -> segment.file().close());
-    index.close();
-  }
-
-  private record Loaded(FenceSegment segment, FenceIndex.Stretch entries) {}
-
-  /** Opens the segments' files up to the first that is too short to be full. */
-  private List<Disk.File> openFiles() {
-    List<Disk.File> files = new ArrayList<>();
-    do {
-      files.add(disk.open(fileName(files.size())));
-    } while (files.get(files.size() - 1).size() > FenceSegment.CAPACITY);
-    return files;
-  }
-
-  private static long bytesOf(List<Disk.File> files) {
-    return files.stream().mapToLong(Disk.File::size).sum();
-  }
-
-  private boolean ended() {
-    return !segments.isEmpty() && last().count() < FenceSegment.CAPACITY;
-  }
-
-  /**
-   * Loads the next few segment files in parallel, and keeps them for as long as the hash chain
-   * continues.
-   */
-  private void loadNextFew(List<Disk.File> files) {
-    int first = segments.size();
-    int end = Math.min(files.size(), first + LOAD_AT_ONCE);
-    List<HashCache> caches = IntStream.range(first, end).mapToObj(n -> cacheOf(files, n)).toList();
-    List<Loaded> loaded =
-        IntStream.range(first, end)
-            .parallel()
-            .mapToObj(n -> load(files.get(n), caches.get(n - first), n))
-            .toList();
-    List<FenceIndex.Stretch> stretches = new ArrayList<>();
-    for (int i = 0; i < loaded.size() && !ended(); i++) {
-      FenceSegment segment = loaded.get(i).segment;
-      byte[] hash = segments.isEmpty() ? origin : last().hash();
-      if (segment.follows(hash)) {
-        segment.cutTail();
-        segments.add(segment);
-        stretches.add(loaded.get(i).entries);
-        indexed += segment.count();
-      } else {
-        segments.add(new FenceSegment(segment.file(), hash));
-      }
-      if (!ended()) {
-        if (!segment.isCached()) {
-          // A segment is cached once it is synced, so this one's sync may have failed.
-          segment.file().rewrite(0, segment.file().size());
-          segment.file().sync();
-        }
-        segment.cacheHashes(disk, fileName(first + i));
-      }
-    }
-    index.load(stretches);
-  }
-
-  private static Loaded load(Disk.File file, HashCache cache, int number) {
-    LongStream.Builder hashes = LongStream.builder();
-    FenceSegment segment = new FenceSegment(file, cache, id -> hashes.add(FenceIndex.hash(id)));
-    long first = (long) number * FenceSegment.CAPACITY + 1;
-    return new Loaded(segment, new FenceIndex.Stretch(hashes.build().toArray(), first));
-  }
-
-  /**
-   * Only a segment that has a successor is cached, and looking for a cache would create its file.
-   */
-  private HashCache cacheOf(List<Disk.File> files, int number) {
-    return number + 1 < files.size() && files.get(number + 1).size() > 0
-        ? HashCache.read(disk, fileName(number))
-        : HashCache.NONE;
-  }
-
-  private FenceSegment last() {
-    return segments.get(segments.size() - 1);
-  }
-
-  private FenceSegment segment(long position) {
-    return segments.get((int) ((position - 1) / FenceSegment.CAPACITY));
-  }
-
-  private static int slot(long position) {
-    return (int) ((position - 1) % FenceSegment.CAPACITY);
-  }
-
-  private static String fileName(int segment) {
-    return "fences-" + segment;
-  }
-
-  private static LogHead head(long position, byte[] hash) {
-    return LogHead.newBuilder().setPosition(position).setHash(ByteString.copyFrom(hash)).build();
+    onClose.run();
   }
 }

@@ -130,6 +130,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     timers.clear();
     if (ownsThread) {
       alarms.shutdown();
+    } else if (executor instanceof BorrowedThread borrowed) {
+      borrowed.end();
     }
   }
 

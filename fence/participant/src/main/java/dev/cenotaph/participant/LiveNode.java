@@ -1,7 +1,9 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
@@ -11,7 +13,9 @@ import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link NodeParts} of a node with several copies, on real threads, files and connections,
@@ -19,6 +23,8 @@ import java.util.function.IntSupplier;
  */
 public final class LiveNode implements AutoCloseable {
   /**
+   * What the node's process brings.
+   *
    * @param level gives the cluster's feature level, as far as the node knows
    */
   public record Setting(
@@ -29,7 +35,12 @@ public final class LiveNode implements AutoCloseable {
   private final ThreadLoop loop;
   private final ThreadLoop saver = new ThreadLoop("witness");
   private final GrpcAuthorityLink link;
-  private final NodeParts parts;
+  private final Witness witness;
+  private final FetchTurn fetches = new FetchTurn();
+
+  // Guarded by this. The fence log is open while any copy runs.
+  private @Nullable FenceLog fences;
+  private int views;
 
   /** The spool stays the caller's to close. */
   public LiveNode(Setting setting, LiveSpool spool, Path spoolFolder) {
@@ -39,20 +50,36 @@ public final class LiveNode implements AutoCloseable {
     loop = ThreadLoop.sharing(thread.executor());
     link = new GrpcAuthorityLink(setting.config, thread, setting.metrics);
     link.keepCurrent(setting.grants);
-    parts =
-        new NodeParts(
-            new Witness(
-                new Worker(saver, loop),
-                new FolderDisk(spoolFolder),
-                link,
-                () -> setting.level.getAsInt() >= Levels.OF_0_6));
+    witness =
+        new Witness(
+            new Worker(saver, loop),
+            new FolderDisk(spoolFolder),
+            link,
+            () -> setting.level.getAsInt() >= Levels.OF_0_6);
   }
 
-  /** Starts an incarnation of one of the node's copies. */
+  /** Starts an incarnation of one of the node's copies, which all name the same fence folder. */
   public LiveParticipant start(Identity copy, LiveParticipant.Store store) {
+    var parts = new NodeParts(witness, viewFences(store.fenceFolder()), fetches);
     var live = new LiveParticipant(setting.config, copy, store, setting.metrics, spool, parts);
     live.keepCurrent(setting.grants);
     return live;
+  }
+
+  private synchronized FenceLog viewFences(Path folder) {
+    if (fences == null) {
+      fences = new FenceLog(new FolderDisk(folder), setting.config.cluster().id());
+    }
+    views++;
+    AtomicBoolean open = new AtomicBoolean(true);
+    return fences.view(() -> closeView(open));
+  }
+
+  private synchronized void closeView(AtomicBoolean open) {
+    if (open.getAndSet(false) && --views == 0 && fences != null) {
+      fences.close();
+      fences = null;
+    }
   }
 
   @Override

@@ -1,10 +1,13 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.Witness;
 
 /**
- * What all the copies on a node share. It outlives their incarnations.
+ * What a copy shares with the others on its node. These outlive its incarnation.
  *
  * @param witness keeps the node's one mark
+ * @param fences the copy's own {@linkplain FenceLog#view view} of the node's fence log
  */
-public record NodeParts(Witness witness) {}
+public record NodeParts(Witness witness, FenceLog fences, FetchTurn fetches) {}

@@ -10,6 +10,7 @@ import dev.cenotaph.participant.barrier.BarrierPacer;
 import dev.cenotaph.participant.barrier.Contact;
 import dev.cenotaph.participant.barrier.DivergenceWatch;
 import dev.cenotaph.participant.barrier.FenceFollower;
+import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.HeldLease;
 import dev.cenotaph.participant.barrier.Relay;
 import dev.cenotaph.participant.barrier.Witness;
@@ -62,7 +63,8 @@ final class Wiring {
       LifeCycle node) {
     loop = env.loops().apply(Participant.GATE_LOOP);
     bootId = env.random().nextLong();
-    fences = new FenceLog(env.fenceDisk(), identity.clusterId());
+    NodeParts ofNode = env.node();
+    fences = ofNode == null ? new FenceLog(env.fenceDisk(), identity.clusterId()) : ofNode.fences();
     AuthorityLink link = env.link();
     calls = new AuthorityCalls(loop, link, env.random().nextInt(link.members()));
 
@@ -79,7 +81,8 @@ final class Wiring {
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
-    barrier = new Barrier(loop, link, fences, pacer, lease, node);
+    FetchTurn fetches = ofNode == null ? new FetchTurn() : ofNode.fetches();
+    barrier = new Barrier(loop, link, fences, fetches, pacer, lease, node);
     logMarks = new LogMarks(loop, barrier);
     shard = new ShardView(identity, env, this);
     orders = new OrderMemory(loop, identity, env);
@@ -92,7 +95,7 @@ final class Wiring {
     } else {
       mirror = null;
     }
-    witness = env.node() == null ? loneWitness(env) : env.node().witness();
+    witness = ofNode == null ? loneWitness(env) : ofNode.witness();
     seat = witness.seat(identity, bootId, node::condition);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier, witness);
     tools =

@@ -82,6 +82,7 @@ final class ScriptedAuthority implements AuthorityLink {
   UnaryOperator<BarrierReply> relayAlters = reply -> reply;
   final Endorser[] endorsers = {new Endorser(), new Endorser(), new Endorser()};
   int barriersToMembers;
+  long fencesSent;
   LogMark committed;
   String trouble;
   int receiptBatches;
@@ -196,6 +197,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .addAllFences(log.read(request.getPosition() + 1, through))
             .setThrough(log.headAt(through))
             .build();
+    fencesSent += reply.getFencesCount();
     if (holdsReplies) {
       heldReplies.add(() -> listener.accept(reply, member));
     } else if (!silent[member]) {

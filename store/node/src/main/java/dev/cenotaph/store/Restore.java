@@ -17,6 +17,7 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.NodeFences;
 import dev.cenotaph.store.data.OldDeadLetters;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReceivedLog;
@@ -68,6 +69,7 @@ public final class Restore {
       throws IOException {
     StoreSpec store = Peers.storeOf(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
+      new NodeFences(config).gather();
       List<Step> steps = new ArrayList<>();
       for (int shard : Layout.shardsOf(config)) {
         Layout layout = Layout.of(config, shard);
@@ -166,7 +168,8 @@ public final class Restore {
     }
 
     private void rollForward(NodeConfig config, JournaledEngine engine) throws IOException {
-      try (var fences = new FenceLog(new FolderDisk(layout.fences()), config.cluster().id());
+      try (var fences =
+              new FenceLog(new FolderDisk(new NodeFences(config).folder()), config.cluster().id());
           var received = new ReceivedLog(data, layout.receivedValues())) {
         RollForward.Audit toSpool =
             LiveSpool.leavingReplayRefusals(config, layout.auditSpool(), fences)::accept;

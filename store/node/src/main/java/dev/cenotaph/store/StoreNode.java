@@ -21,6 +21,7 @@ import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.LeftShard;
 import dev.cenotaph.store.data.Links;
+import dev.cenotaph.store.data.NodeFences;
 import dev.cenotaph.store.data.NodeHome;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
@@ -29,7 +30,6 @@ import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.replica.Replica;
 import dev.cenotaph.store.replication.Replayer;
-import dev.cenotaph.store.split.ChildFolders;
 import dev.cenotaph.store.split.Portion;
 import dev.cenotaph.store.split.SplitHost;
 import dev.cenotaph.store.writable.SeedSwap;
@@ -101,7 +101,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     try {
       Links.refuseIn(Layout.of(config), Layout.of(config));
       NodeHome.settle(config);
-      ChildFolders.dropUnusedFences(config);
+      new NodeFences(config).gather();
       open(Layout.shardsOf(config));
     } catch (IOException | RuntimeException e) {
       close();
@@ -207,7 +207,15 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
 
   /** Closes a copy if it is open, deletes its files, and gives the id of their disk. */
   long delete(int shard) throws IOException {
-    return afterClosing(shard, new LeftShard(config, shard)::delete);
+    return afterClosing(
+        shard,
+        () -> {
+          long diskId = new LeftShard(config, shard).delete();
+          if (byShard.isEmpty() && newborn.isEmpty()) {
+            new NodeFences(config).delete();
+          }
+          return diskId;
+        });
   }
 
   /** Starts a copy afresh on the files that it has. */

@@ -341,18 +341,6 @@ class NodeSplitTest {
   }
 
   @Test
-  void aStartDeletesTheFencesThatWereCopiedForAChildWhichNeverOpened() throws Exception {
-    start(StoreKind.APPEND_LOG);
-    node.close();
-    Path fences = Files.createDirectories(Layout.of(node.config(), 1).fences());
-    Files.writeString(fences.resolve("copied"), "before a crash");
-
-    restart();
-
-    assertThat(fences).doesNotExist();
-  }
-
-  @Test
   void theCleaningEndsThoughALossWasAcceptedOnEachSideOfTheCut() throws Exception {
     start(StoreKind.APPEND_LOG);
     node.put(STAYS, 0, 3);

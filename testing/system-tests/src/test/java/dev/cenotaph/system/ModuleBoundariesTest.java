@@ -106,7 +106,7 @@ class ModuleBoundariesTest {
         .or()
         .resideInAnyPackage(PARTICIPANT_INTERNALS)
         .and()
-        .haveNameNotMatching(".*\\.(LiveParticipant|LiveSpool)(\\$.*)?")
+        .haveNameNotMatching(".*\\.(LiveNode|LiveParticipant|LiveSpool)(\\$.*)?")
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.resideInAnyPackage("io.grpc..", "java.nio.file..", "java.net..")

@@ -76,6 +76,8 @@ public final class Barrier {
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
+  private final FetchTurn fetches;
+  private final Runnable wake;
   private final HeldLease lease;
   private final Listener listener;
   private final Quorum quorum;
@@ -115,12 +117,15 @@ public final class Barrier {
       Loop loop,
       AuthorityLink link,
       FenceLog fences,
+      FetchTurn fetches,
       BarrierPacer pacer,
       HeldLease lease,
       Listener listener) {
     this.loop = loop;
     this.link = link;
     this.fences = fences;
+    this.fetches = fetches;
+    wake = () -> loop.execute(this::request);
     this.lease = lease;
     this.listener = listener;
     quorum = new Quorum(fences, link.members());
@@ -133,7 +138,8 @@ public final class Barrier {
     membersVersion = link.membersVersion();
     proof = link.hasRelay() ? new RelayProof(link.members()) : null;
 
-    router = new BarrierRouter(loop, link, quorum, proof != null);
+    router =
+        new BarrierRouter(loop, link, new MemberRoute(link, quorum, fetches, wake), proof != null);
   }
 
   public void begin(Incarnation from) {
@@ -341,7 +347,19 @@ public final class Barrier {
     }
   }
 
+  /** Takes the fences that the node's other copies have fetched. */
+  private void catchUp() {
+    List<Fence> fresh = fences.catchUp();
+    if (!fresh.isEmpty()) {
+      listener.fetched(fresh);
+      if (lease.longestMs() > 0) {
+        router.sendNextToAll();
+      }
+    }
+  }
+
   private void send(Incarnation from, boolean isHedge) {
+    catchUp();
     timer.sending(listener.sending());
     if (passed == sent) {
       waitingSince = loop.nanos();
@@ -444,6 +462,7 @@ public final class Barrier {
     long applied = followsMajority ? appliedByMajority() : 0;
     long held = fences.position();
     boolean agrees = absorb(fences, reply, listener::fetched);
+    router.absorbed();
     quorum.count(number, reply, held, agrees);
     if (!agrees) {
       return;

@@ -37,10 +37,10 @@ final class BarrierRouter {
 
   private long sentToAllAt;
 
-  BarrierRouter(Loop loop, AuthorityLink link, Quorum quorum, boolean usesRelay) {
+  BarrierRouter(Loop loop, AuthorityLink link, MemberRoute members, boolean usesRelay) {
     this.loop = loop;
     this.link = link;
-    members = new MemberRoute(link, quorum);
+    this.members = members;
     relay = usesRelay ? new RelayRoute(loop) : null;
     sentAt = loop.nanos();
     sentToAllAt = sentAt;
@@ -115,6 +115,11 @@ final class BarrierRouter {
 
   /** See {@link MemberRoute#busyWith}. */
   boolean busyWith(long lackingFences) {
-    return members.busyWith(lackingFences);
+    return members.busyWith(lackingFences, loop.nanos());
+  }
+
+  /** See {@link MemberRoute#absorbed}. */
+  void absorbed() {
+    members.absorbed();
   }
 }

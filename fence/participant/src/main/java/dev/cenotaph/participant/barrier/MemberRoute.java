@@ -35,13 +35,17 @@ final class MemberRoute {
 
   private final AuthorityLink link;
   private final Quorum quorum;
+  private final FetchTurn turn;
+  private final Runnable wake;
   private final List<Member> members;
   private int fetchingFrom = -1;
   private long fetchingRound;
   private long fetchingAt;
   private long fetchPatienceNanos = RESEND_NANOS;
 
-  MemberRoute(AuthorityLink link, Quorum quorum) {
+  MemberRoute(AuthorityLink link, Quorum quorum, FetchTurn turn, Runnable wake) {
+    this.turn = turn;
+    this.wake = wake;
     this.link = link;
     this.quorum = quorum;
     members = Stream.generate(Member::new).limit(link.members()).toList();
@@ -81,8 +85,16 @@ final class MemberRoute {
    * Whether a node that lacks this many fences should wait for the many that are on their way.
    * Rounds that each bring a few would only keep both ends busy.
    */
-  boolean busyWith(long lacking) {
-    return lacking > MANY_FENCES && fetching();
+  boolean busyWith(long lacking, long nowNanos) {
+    return (lacking > MANY_FENCES && fetching())
+        || (lacking > FEW_FENCES && turn.waitsForAnother(wake, nowNanos));
+  }
+
+  /** An answer's fences are in the log, so the node's other copies need wait for them no more. */
+  void absorbed() {
+    if (!fetching()) {
+      turn.release(wake);
+    }
   }
 
   private boolean fetching() {
@@ -99,7 +111,7 @@ final class MemberRoute {
     int from = fetching ? fetchingFrom + 1 : Math.max(fetchingFrom, 0);
     for (int i = 0; i < members.size(); i++) {
       int candidate = (from + i) % members.size();
-      if (quorum.hasMoreFences(candidate)) {
+      if (quorum.hasMoreFences(candidate) && turn.take(wake, nowNanos)) {
         fetchingFrom = candidate;
         fetchingRound = round;
         fetchingAt = nowNanos;

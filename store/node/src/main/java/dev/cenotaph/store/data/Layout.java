@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * Where one copy keeps things. Only {@code data} is replaced by a restore. The copy of shard K on
  * node K uses the node's folders themselves, and each other copy a subfolder of each. The audit
- * spool is the node's.
+ * spool is the node's, and so are the {@link NodeFences}.
  */
 public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   static final String SUBFOLDER = "shard-";
@@ -160,10 +160,5 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   /** Uploads on their way into the log, which must be on the same file system. */
   public Path staging() {
     return log.resolve("staging");
-  }
-
-  /** The node's copy of the fence log. It is kept from restores, so no tombstone is forgotten. */
-  public Path fences() {
-    return log.resolve("fences");
   }
 }

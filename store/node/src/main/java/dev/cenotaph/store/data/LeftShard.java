@@ -65,6 +65,7 @@ public record LeftShard(NodeConfig config, int shard) {
       String name = entry.getFileName().toString();
       if (!name.startsWith(Layout.SUBFOLDER)
           && !name.equals("lost+found")
+          && !name.equals(NodeFences.NAME)
           && !HeardFile.isOne(name)
           && !holdsOwnFolder(entry)) {
         Folders.delete(entry);

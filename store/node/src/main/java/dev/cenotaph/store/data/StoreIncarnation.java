@@ -107,7 +107,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     engine,
                     rows.verifier(),
                     engineLoop,
-                    layout.fences(),
+                    new NodeFences(context.config()).folder(),
                     layout.auditSpool(),
                     custody,
                     DiskId.of(layout)));

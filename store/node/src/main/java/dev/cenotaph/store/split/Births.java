@@ -40,7 +40,7 @@ final class Births {
   void abandon(int child) throws IOException {
     ChildFolders folders = begun.remove(child);
     if (folders != null && !Layout.hasChild(parent.config(), child)) {
-      folders.discard();
+      folders.discardRows();
     }
   }
 

@@ -1,0 +1,108 @@
+package dev.cenotaph.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.participant.barrier.FetchTurn;
+import dev.cenotaph.participant.barrier.Witness;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node whose copies fetch into one fence log. */
+class SharedFencesTest {
+  private static final int COPIES = 8;
+  private static final int BURST = 20_000;
+
+  @TempDir Path folder;
+  private final ManualLoop loop = new ManualLoop();
+  private final List<ScriptedAuthority> links = new ArrayList<>();
+  private final List<Participant> copies = new ArrayList<>();
+  private FenceLog original;
+
+  @BeforeEach
+  void start() {
+    original = new FenceLog(new FolderDisk(folder.resolve("a")), "test");
+    var disk = new FolderDisk(folder.resolve("fences"));
+    var fences = new FenceLog(disk, "test");
+    var fetches = new FetchTurn();
+    var store = new StoreSpec("ledger", StoreKind.KEY_VALUE, COPIES, null);
+    var marks = new FolderDisk(folder.resolve("marks"));
+    var witness =
+        new Witness(new Worker(loop, loop), marks, new ScriptedAuthority(original), () -> true);
+    for (int shard = 0; shard < COPIES; shard++) {
+      var link = new ScriptedAuthority(original);
+      var env =
+          new Environment(
+              name -> loop,
+              loop,
+              disk,
+              new FolderDisk(folder.resolve("spool-" + shard)),
+              link,
+              new Random(shard),
+              new SimpleMeterRegistry(),
+              null,
+              new NodeParts(witness, fences.view(() -> {}), fetches));
+      NoRows none = new NoRows();
+      var copy = new Identity("test", store, shard, "ledger-0");
+      copies.add(Participant.start(copy, Settings.DEFAULT, env, none, none));
+      links.add(link);
+    }
+    copies.forEach(Participant::open);
+    loop.pass(Duration.ofMillis(100));
+  }
+
+  @Test
+  void aBurstIsFetchedOnceAndEveryCopyJudgesByAllOfIt() {
+    eraseBurst();
+    List<CompletableFuture<Long>> reads = copies.stream().map(this::readLast).toList();
+
+    loop.pass(Duration.ofMillis(20));
+
+    assertThat(reads).allMatch(read -> read.getNow(0L) == Long.MAX_VALUE);
+    assertThat(links.stream().mapToLong(link -> link.fencesSent).sum()).isLessThan(2 * BURST);
+  }
+
+  @Test
+  void theOthersGoOnIfTheCopyThatFetchesHearsNoMore() {
+    eraseBurst();
+    ScriptedAuthority first = links.get(0);
+    first.holdsReplies = true;
+    var unused = readLast(copies.get(0));
+    loop.pass(Duration.ofMillis(1));
+    List.copyOf(first.heldReplies).forEach(Runnable::run);
+    loop.pass(Duration.ofMillis(1));
+
+    CompletableFuture<Long> read = readLast(copies.get(1));
+    loop.pass(Duration.ofMillis(20));
+    assertThat(read).isNotDone();
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(read).isCompletedWithValue(Long.MAX_VALUE);
+  }
+
+  private void eraseBurst() {
+    for (int i = 1; i <= BURST; i++) {
+      links.get(0).fence("s" + i);
+    }
+    links.forEach(link -> Arrays.fill(link.applied, original.position()));
+  }
+
+  private CompletableFuture<Long> readLast(Participant copy) {
+    return copy.gate()
+        .read(filter -> CompletableFuture.completedFuture(filter.deadThrough("s" + BURST)));
+  }
+}
