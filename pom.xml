@@ -37,6 +37,9 @@
     <module>tools/cli</module>
     <module>tools/launcher</module>
     <module>tools/intake</module>
+    <module>sdk/java</module>
+    <module>sdk/spring</module>
+    <module>examples/mysql</module>
     <module>examples/notes</module>
     <module>testing/simulation</module>
     <module>testing/system-tests</module>
@@ -53,10 +56,12 @@
     <kafka.version>4.4.0</kafka.version>
     <lucene.version>9.12.3</lucene.version>
     <micrometer.version>1.18.1</micrometer.version>
+    <mysql.version>9.5.0</mysql.version>
     <protobuf.version>4.37.1</protobuf.version>
     <!-- The libraries that other projects use turn this off. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <ratis.version>3.3.1</ratis.version>
+    <spring-boot.version>4.2.1</spring-boot.version>
     <locale.check>ERROR</locale.check>
     <!-- Futures here report failure through the callbacks chained on them, so most are not kept. -->
     <errorprone>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:DefaultLocale:${locale.check} -XepOpt:NullAway:AnnotatedPackages=dev.cenotaph</errorprone>

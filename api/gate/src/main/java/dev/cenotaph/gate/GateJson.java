@@ -77,6 +77,25 @@ final class GateJson {
     return new Answer(writes, reads, stamp, closed);
   }
 
+  static ServiceGate.Vouch vouch(byte[] body) {
+    boolean vouched = false;
+    Long needs = null;
+    try (JsonParser in = JSON.createParser(body)) {
+      expect(in, in.nextToken(), JsonToken.START_OBJECT);
+      for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+        JsonToken value = in.nextToken();
+        vouched |= field.equals("vouched") && value == JsonToken.VALUE_TRUE;
+        if (field.equals("needs") && value == JsonToken.VALUE_NUMBER_INT) {
+          needs = in.getLongValue();
+        }
+        in.skipChildren();
+      }
+    } catch (IOException e) {
+      throw new GateException(503, "The gate's answer is malformed");
+    }
+    return new ServiceGate.Vouch(vouched, needs);
+  }
+
   /** The {@code detail} of a problem, or nothing. */
   static String detail(byte[] body) {
     try (JsonParser in = JSON.createParser(body)) {

@@ -108,6 +108,11 @@ public final class HubGate {
     return answer;
   }
 
+  /** The calls that a library for services makes. */
+  public ServiceGate forService() {
+    return new ServiceGate(hubs, path.substring(0, path.lastIndexOf('/')));
+  }
+
   private void handIn() {
     List<Write> late = new ArrayList<>();
     if (unanswered.drainTo(late, MOST_PER_CALL) > 0) {

@@ -91,6 +91,24 @@ final class Hubs {
     }
   }
 
+  /** Tries each hub once, for as long as there is time. */
+  byte[] round(String path, byte[] body, Duration within) {
+    long deadline = System.nanoTime() + within.toNanos();
+    try {
+      for (int left = urls.size(); ; left--) {
+        try {
+          return post(path, body, (deadline - System.nanoTime()) / left);
+        } catch (GateException e) {
+          if (left == 1 || !e.temporary()) {
+            throw e;
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
   static GateException interrupted() {
     Thread.currentThread().interrupt();
     return new GateException(503, "The call to the gate was interrupted");

@@ -1,0 +1,75 @@
+package dev.cenotaph.service;
+
+import java.sql.Connection;
+import java.util.Collections;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Prints the rate of sixteen writers of one subject, with no fence, with the local fence, and with
+ * an exclusive lock on the guard. The three take turns. Run it with {@code
+ * -Dtest=BusySubjectBench}.
+ */
+class BusySubjectBench {
+  private static final int WRITERS = 16;
+  private static final int ROUNDS = 6;
+  private static final long TURN_MS = 1500;
+
+  @ParameterizedTest
+  @EnumSource
+  void sixteenWriters(Server server) throws Exception {
+    server.durable = true;
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port())) {
+      shop.turnLocal();
+      for (int round = 0; round < ROUNDS; round++) {
+        long plain = rate(shop, tx -> true);
+        long local =
+            rate(
+                shop,
+                tx -> {
+                  shop.service.fence(tx, "merchant", 1);
+                  return true;
+                });
+        long alone = rate(shop, tx -> shop.service.rows().guards().lock(tx, "merchant"));
+        System.out.printf(
+            Locale.ROOT,
+            "%s: %d/s unfenced, %d%% with the local fence, %d%% with an exclusive lock%n",
+            server,
+            plain,
+            100 * local / plain,
+            100 * alone / plain);
+      }
+    }
+  }
+
+  private static long rate(Shop shop, Work<?> fence) throws Exception {
+    long end = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TURN_MS);
+    AtomicLong writes = new AtomicLong();
+    ExecutorService threads = Executors.newFixedThreadPool(WRITERS);
+    Callable<Boolean> writer =
+        () -> {
+          try (Connection tx = shop.pool.getConnection()) {
+            tx.setAutoCommit(false);
+            for (; System.nanoTime() < end; writes.incrementAndGet()) {
+              fence.run(tx);
+              shop.fill(tx, "merchant");
+              tx.commit();
+            }
+          }
+          return true;
+        };
+    for (Future<Boolean> one : threads.invokeAll(Collections.nCopies(WRITERS, writer))) {
+      one.get();
+    }
+    threads.shutdown();
+    return writes.get() * 1000 / TURN_MS;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.cenotaph.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sweeps race with transactions that the library has joined, at each isolation level. */
+class GuardRacesTest {
+  private static final int RACES = 60;
+  private static final int WRITERS = 4;
+
+  static Stream<Arguments> everyLevel() {
+    return Stream.of("READ UNCOMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
+        .flatMap(level -> Stream.of(Server.values()).map(server -> Arguments.of(server, level)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyLevel")
+  @Execution(ExecutionMode.CONCURRENT)
+  void noRowOutlivesASweep(Server server, String level) throws Exception {
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port())) {
+      shop.turnLocal();
+      Random random = new Random(1);
+      for (int race = 0; race < RACES; race++) {
+        String subject = "racer" + race;
+        if (race % 2 == 0) {
+          shop.write(subject, 1);
+        }
+        CountDownLatch begun = new CountDownLatch(WRITERS);
+        List<Future<?>> writers = new ArrayList<>();
+        for (int i = 0; i < WRITERS; i++) {
+          writers.add(threads.submit(() -> writeUntilRefused(shop, subject, level, begun)));
+        }
+        begun.await();
+        LockSupport.parkNanos(random.nextInt(3_000_000));
+        await()
+            .pollDelay(Duration.ZERO)
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> shop.erase(100_000, subject));
+        for (Future<?> writer : writers) {
+          writer.get();
+        }
+        assertThat(shop.stored(subject)).as(subject).isZero();
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyLevel")
+  @Execution(ExecutionMode.CONCURRENT)
+  void aSnapshotFromBeforeTheSweepLetsNothingIn(Server server, String level) throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port())) {
+      shop.turnLocal();
+      shop.write("known", 1);
+      shop.write("known", 1);
+      for (String subject : List.of("known", "new")) {
+        assertThatThrownBy(
+                () ->
+                    shop.database()
+                        .write(
+                            tx -> {
+                              begin(tx, level);
+                              assertThat(
+                                      CompletableFuture.supplyAsync(() -> erase(shop, subject))
+                                          .join())
+                                  .isTrue();
+                              shop.service.fence(tx, subject, 1);
+                              return true;
+                            }))
+            .matches(e -> e instanceof RefusedException || isConflict(e));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyLevel")
+  @Execution(ExecutionMode.CONCURRENT)
+  void firstWritesOfNeighboursDoNotWaitForEachOther(Server server, String level) throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port());
+        Connection one = shop.pool.getConnection();
+        Connection other = shop.pool.getConnection()) {
+      shop.turnLocal();
+      shop.write("busy", 1);
+      for (Connection tx : List.of(one, other)) {
+        tx.setAutoCommit(false);
+        begin(tx, level);
+        tx.setNetworkTimeout(Runnable::run, 30_000);
+        shop.service.fence(tx, Map.of("busy", 1L, "new" + tx.hashCode(), 1L));
+      }
+
+      assertThat(shop.erase(0, "other")).isTrue();
+      assertThat(shop.erase(0, "busy")).isFalse();
+    }
+  }
+
+  private static boolean erase(Shop shop, String subject) {
+    try {
+      return shop.erase(100, subject);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean writeUntilRefused(
+      Shop shop, String subject, String level, CountDownLatch begun) throws SQLException {
+    while (true) {
+      try {
+        shop.database()
+            .write(
+                tx -> {
+                  begin(tx, level);
+                  begun.countDown();
+                  shop.service.fence(tx, subject, 1);
+                  shop.fill(tx, subject);
+                  return true;
+                });
+      } catch (RefusedException e) {
+        return true;
+      } catch (SQLException e) {
+        if (!isConflict(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The caller has read something before it comes to the fence. */
+  private static void begin(Connection tx, String level) throws SQLException {
+    Database.update(tx, "SET TRANSACTION ISOLATION LEVEL " + level);
+    Database.query(tx, row -> true, "SELECT count(*) FROM ledger");
+  }
+
+  private static boolean isConflict(Throwable failure) {
+    return failure instanceof SQLException e && "40001".equals(e.getSQLState());
+  }
+}
