@@ -28,7 +28,7 @@ class FieldFatesTest {
       List.of(
           new Fates(
               Summary.getDescriptor(),
-              "head stores longest_leases_ms directives controls shards",
+              "head stores longest_leases_ms directives controls shards guarded",
               "format revision nodes rechecks recovered",
               "lapses"),
           new Fates(
@@ -50,7 +50,7 @@ class FieldFatesTest {
               Hosting.getDescriptor(), "kind level joined_at raised_at directory needs", "", ""),
           new Fates(
               Directives.getDescriptor(),
-              "paused rows_per_s pause_changed_at_ms limit_changed_at_ms disks lease",
+              "paused rows_per_s pause_changed_at_ms limit_changed_at_ms disks lease local_fence",
               "version old_rows new_rows delete_newer_rows hosted retired_hosted longest_lease_ms",
               "purge_through rechecks purge_requests retries other_subjects overdue hub"));
 
