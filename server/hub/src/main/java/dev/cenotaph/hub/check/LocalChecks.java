@@ -86,8 +86,9 @@ final class LocalChecks {
     soon(() -> subject.handedIn.get() >= 2, "the guard's refusals are not handed in");
   }
 
+  /** The subject has no rows, since kept ones would rightly stop its reopening. */
   private void reopening() throws IOException {
-    PlayedGate.Subject subject = written();
+    PlayedGate.Subject subject = target.newSubject();
     target.erase(subject);
     require(target.write(subject, 3, 0) == 409, "a write raised the guard without the gate");
     subject.generation = 3;
