@@ -33,6 +33,9 @@ final class RocksBudget extends AbstractEventListener {
   /** The trash's largest share of all the files' bytes, its own included. */
   private static final double MAX_TRASH_SHARE = 0.75;
 
+  /** Freeing slowly takes a thread, so a smaller database frees its files at once. */
+  private static final long LEAST_SLOWLY_FREED_BYTES = 2 * BulkFiles.FREE_STEP_BYTES;
+
   /** It serves flushes before merges. */
   static final RateLimiter LIMITER =
       new RateLimiter(
@@ -93,7 +96,10 @@ final class RocksBudget extends AbstractEventListener {
 
   private synchronized void adjust(long bytesPerS, boolean busy) {
     if (!tables.isEmpty()) {
-      trash.setDeleteRateBytesPerSecond(bytesPerS * DiskBudget.FREED_BYTES_PER_BYTE);
+      if (trash.getDeleteRateBytesPerSecond() > 0
+          || trash.getTotalSize() >= LEAST_SLOWLY_FREED_BYTES) {
+        trash.setDeleteRateBytesPerSecond(bytesPerS * DiskBudget.FREED_BYTES_PER_BYTE);
+      }
       if (busy) {
         countMemtables();
       }
@@ -118,10 +124,9 @@ final class RocksBudget extends AbstractEventListener {
   }
 
   private static SstFileManager slowDeletion() {
-    long bytesPerS = LIMITER.getBytesPerSecond() * DiskBudget.FREED_BYTES_PER_BYTE;
     try {
       return new SstFileManager(
-          Env.getDefault(), null, bytesPerS, MAX_TRASH_SHARE, BulkFiles.FREE_STEP_BYTES);
+          Env.getDefault(), null, 0, MAX_TRASH_SHARE, BulkFiles.FREE_STEP_BYTES);
     } catch (RocksDBException e) {
       throw new IllegalStateException("Cannot set up RocksDB", e);
     }
