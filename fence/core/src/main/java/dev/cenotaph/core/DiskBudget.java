@@ -96,10 +96,13 @@ public final class DiskBudget {
     }
   }
 
-  /** For bytes that need not be written at all. It takes them unless syncs have been slow. */
+  /**
+   * For work that can be left out, or left for a later call. It takes them unless syncs have been
+   * slow.
+   */
   public synchronized boolean spares(long bytes) {
     advance();
-    if (enforced && rate.isCut()) {
+    if (enforced && rate.isPatient()) {
       return false;
     }
     take(bytes);

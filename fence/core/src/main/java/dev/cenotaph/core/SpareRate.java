@@ -34,6 +34,12 @@ final class SpareRate {
   /** The usual time is that of the quickest third of these. So a lasting slowness becomes usual. */
   private static final int REMEMBERED_SECONDS = 90;
 
+  /** Some disks are slow every few windows for ever, however little is written to them. */
+  private static final double PATIENCE_S = 30;
+
+  /** The lowest rate once it has been cut for that long. Forty nodes may all take it at once. */
+  private static final double LASTING_BYTES_PER_S = 4 << 20;
+
   private final Queue<Double> meanNanosBySecond = EvictingQueue.create(REMEMBERED_SECONDS);
   private final Mean window = new Mean();
   private final Mean second = new Mean();
@@ -41,6 +47,9 @@ final class SpareRate {
   private double usualNanos;
   private double bytesPerS = CALM_BYTES_PER_S;
   private double debt;
+
+  /** How much longer it has lately been cut than not. */
+  private double cutForS;
 
   void synced(long bytes, long nanos) {
     long queuedNanos = Math.max(0, nanos - bytes * NANOS_PER_BYTE);
@@ -54,10 +63,14 @@ final class SpareRate {
    * @param usedBytes what background work took meanwhile. A rate that is not used is not raised.
    */
   void endWindow(double lengthS, long usedBytes) {
+    cutForS = Doubles.constrainToRange(cutForS + (isCut() ? lengthS : -lengthS), 0, 2 * PATIENCE_S);
     if (window.take() > 2 * usualNanos + SLACK_NANOS) {
-      bytesPerS = Math.max(LEAST_BYTES_PER_S, bytesPerS * CUT);
+      double lowest = cutForS < PATIENCE_S ? LEAST_BYTES_PER_S : LASTING_BYTES_PER_S;
+      bytesPerS = Math.max(lowest, bytesPerS * CUT);
     } else if (isCut()) {
-      bytesPerS = Math.min(CALM_BYTES_PER_S, bytesPerS * Math.pow(2, lengthS / DOUBLING_S));
+      // From the higher floor, many nodes that doubled together would overshoot at once.
+      double doublingS = cutForS < PATIENCE_S ? DOUBLING_S : 3 * DOUBLING_S;
+      bytesPerS = Math.min(CALM_BYTES_PER_S, bytesPerS * Math.pow(2, lengthS / doublingS));
     } else if (2 * usedBytes >= bytesPerS * lengthS) {
       bytesPerS += CALM_BYTES_PER_S * lengthS;
     } else {
@@ -81,8 +94,13 @@ final class SpareRate {
   }
 
   /** Whether it has yet to recover from slow syncs. */
-  boolean isCut() {
+  private boolean isCut() {
     return bytesPerS < CALM_BYTES_PER_S;
+  }
+
+  /** Whether work that can wait should. */
+  boolean isPatient() {
+    return isCut() && cutForS < PATIENCE_S;
   }
 
   private void learnUsual(double lengthS) {
@@ -96,8 +114,8 @@ final class SpareRate {
   }
 
   /** Rises by a constant factor from this rate to the full one, as the share goes from 0 to 1. */
-  private static double between(double lowest, double share) {
-    return lowest * Math.pow(FULL_BYTES_PER_S / lowest, Doubles.constrainToRange(share, 0, 1));
+  private static double between(double from, double share) {
+    return from * Math.pow(FULL_BYTES_PER_S / from, Doubles.constrainToRange(share, 0, 1));
   }
 
   private static final class Mean {

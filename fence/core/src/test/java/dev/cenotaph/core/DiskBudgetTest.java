@@ -47,8 +47,25 @@ class DiskBudgetTest {
   @Test
   void aDiskThatStaysSlowDoesNotStarveTheWork() {
     syncNanos = 20 * MS;
-    mibPerSecondFor(65);
+    mibPerSecondFor(70);
     assertThat(mibPerSecondFor(5)).isGreaterThan(30);
+  }
+
+  @Test
+  void norDoesOneThatIsSlowEveryFewWindows() {
+    double mibPerSecond = 0;
+    for (int spell = 0; spell < 150; spell++) {
+      syncNanos = spell % 3 == 0 ? 12 * MS : MS / 10;
+      mibPerSecond = mibPerSecondFor(0.1);
+    }
+    assertThat(mibPerSecond).isLessThan(2);
+    assertThat(budget.spares(0)).isFalse();
+    for (int spell = 0; spell < 500; spell++) {
+      syncNanos = spell % 3 == 0 ? 12 * MS : MS / 10;
+      mibPerSecond = mibPerSecondFor(0.1);
+    }
+    assertThat(mibPerSecond).isGreaterThan(4);
+    assertThat(budget.spares(0)).isTrue();
   }
 
   @Test

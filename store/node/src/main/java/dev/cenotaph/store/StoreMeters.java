@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.protocol.config.StoreKind;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -39,6 +40,11 @@ final class StoreMeters {
     FunctionCounter.builder(
             "cenotaph.replay.records", node, n -> status.get().replayRefusedRecords())
         .tag("verdict", "refused")
+        .register(meters);
+    DiskBudget disk = DiskBudget.node();
+    Gauge.builder("cenotaph.background.bytes.per.second", disk::bytesPerSecond).register(meters);
+    Gauge.builder("cenotaph.background.debt", disk::debt).register(meters);
+    FunctionCounter.builder("cenotaph.background.bytes", disk, DiskBudget::totalBytes)
         .register(meters);
     node.onEachCopy(copy -> bind(node, copy.shard(), meters));
 

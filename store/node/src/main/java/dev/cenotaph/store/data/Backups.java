@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.BulkFiles;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FolderDisk;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
+
+  /** The disk's budget is lifted once a backup's writing, or a checkpoint, has taken this long. */
+  static final Duration LONGEST_FLUSH = Duration.ofSeconds(40);
 
   /** One call of {@link #prune} is short, since checkpoints wait for the same thread. */
   private static final Duration PRUNING_TURN = Duration.ofSeconds(1);
@@ -316,7 +320,7 @@ public final class Backups implements BackupCatalog {
     long expiresAtMs = takenAtMs + retention.toMillis();
     drafted = new Entry(id, takenAtMs, expiresAtMs, engine.progress(), engine.purged(), 0);
     Backup backup;
-    try {
+    try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)

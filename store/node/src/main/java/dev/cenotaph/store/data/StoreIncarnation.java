@@ -54,9 +54,6 @@ public final class StoreIncarnation implements OpenData, Closeable {
   /** The disk's budget is lifted once records have waited this long for the engine. */
   private static final Duration LONGEST_STANDSTILL = Duration.ofMillis(400);
 
-  /** And once a checkpoint or a backup has taken this long. */
-  private static final Duration LONGEST_FLUSH = Duration.ofSeconds(40);
-
   /** And once a start would replay the records of this many checkpoints. */
   private static final int MOST_CHECKPOINTS_OWED = 3;
 
@@ -113,16 +110,14 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     DiskId.of(layout)));
     fencing.authorityTime().thenAccept(context.backups()::heardTime);
     replayer = new Replayer(fencing.gate(), applier, context.counts(), marker.offset());
-    debt = disk.owe(this::owedShare);
+    debt = disk.owe(() -> (double) applier.standstill().toNanos() / LONGEST_STANDSTILL.toNanos());
     disk.enforce();
   }
 
-  private double owedShare() {
+  private double replayOwed() {
     double checkpoints =
         (double) (applier.offset() - checkpointOffset()) / context.tuning().checkpointRecords();
-    return Math.max(
-        (checkpoints - 1) / (MOST_CHECKPOINTS_OWED - 1),
-        (double) applier.standstill().toNanos() / LONGEST_STANDSTILL.toNanos());
+    return (checkpoints - 1) / (MOST_CHECKPOINTS_OWED - 1);
   }
 
   public Fencing fencing() {
@@ -145,7 +140,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     if (closed) {
       throw new CancellationException("The node is closing its data");
     }
-    try (var unused = disk.dueIn(LONGEST_FLUSH)) {
+    try (var unused = disk.dueIn(Backups.LONGEST_FLUSH)) {
       engine.snapshot(folder, marker);
     }
   }
@@ -346,7 +341,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   @Override
   public synchronized void checkpoint() {
-    try (var unused = disk.dueIn(LONGEST_FLUSH)) {
+    try (var unused = disk.dueIn(Backups.LONGEST_FLUSH);
+        var unusedToo = disk.owe(this::replayOwed)) {
       engine.checkpoint(applier.offset(), this::epochId);
       checkpointNanos = System.nanoTime();
       dueShare = drawDueShare();
@@ -385,9 +381,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     // Until a split's cutting ends, a child can be filled from its parent again.
     boolean mendable =
         inbound.holdEveryRow() || context.ownership().portion().split() == SplitPhase.CUTTING;
-    try (var unused = disk.dueIn(LONGEST_FLUSH)) {
-      return context.backUp(engine, this::applied, mendable);
-    }
+    return context.backUp(engine, this::applied, mendable);
   }
 
   private void requireOpen() throws IOException {

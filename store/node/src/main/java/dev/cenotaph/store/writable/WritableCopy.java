@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.GateClosedException;
@@ -354,7 +355,9 @@ public final class WritableCopy implements NodeRole {
             .filter(backup -> !displaced.contains(backup) || rebuilds.contains(backup.folder()))
             .map(Backup::snapshot)
             .toList();
-    retention.trim(log, backups, store.checkpointOffset());
+    if (DiskBudget.node().spares(0)) {
+      retention.trim(log, backups, store.checkpointOffset());
+    }
     boolean mended =
         context.damage().found() == null
             && context.backups().newest().filter(Backup::isDamaged).isPresent();
