@@ -206,6 +206,7 @@ public final class GuestSaga {
     work = CopySaga.resume(node, env, setting, own, record);
     history.begin(work.receipts());
     work.saga().limit(() -> Math.min(host.horizon(), guest.horizon()), host.backlogs);
+    work.maintenance().share(host.patrols);
     guest.begin(ProgressMark.withoutAny(confirmed));
     tick();
   }

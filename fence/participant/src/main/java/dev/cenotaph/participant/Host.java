@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.participant.maintenance.PatrolBudget;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.audit.AuditShipper;
@@ -31,6 +32,7 @@ public final class Host {
   private static final int NODE_TICKS_PER_TICK = 4;
 
   final BacklogPace backlogs;
+  final PatrolBudget patrols;
   final ReceiptBatches receipts;
   private final GuardReports guards;
   private final Wiring node;
@@ -48,6 +50,7 @@ public final class Host {
     this.node = node;
     this.env = env;
     backlogs = new BacklogPace(node.loop);
+    patrols = new PatrolBudget(node.loop);
     receipts = new ReceiptBatches(env.link(), node.calls);
     guards = new GuardReports(env.link(), node.calls);
     node.barrier.followMajority();

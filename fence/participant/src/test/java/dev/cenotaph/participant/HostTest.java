@@ -25,6 +25,8 @@ class HostTest extends Scenario {
     final List<String> swept = new ArrayList<>();
     final Identity identity;
     List<StoreFault> faults = List.of();
+    boolean endless;
+    int scans;
     Positions saved = Positions.NONE;
 
     Recorder(String name) {
@@ -53,7 +55,8 @@ class HostTest extends Scenario {
 
     @Override
     public Stretch scan(String cursor, int limit) {
-      return Stretch.last(List.of());
+      scans++;
+      return endless ? new Stretch(List.of(), "more", "more", 0) : Stretch.last(List.of());
     }
 
     @Override
@@ -163,6 +166,17 @@ class HostTest extends Scenario {
 
     pass(2000);
     assertThat(guests).allMatch(guest -> guest.swept.size() == 21_001);
+  }
+
+  @Test
+  void patrolsShareOneBudgetEvenly() {
+    List<Recorder> guests = IntStream.range(0, 50).mapToObj(i -> new Recorder("s" + i)).toList();
+    guests.forEach(guest -> guest.endless = true);
+    guests.forEach(node.host()::sweep);
+
+    pass(10_000);
+
+    assertThat(guests).allSatisfy(guest -> assertThat(guest.scans).isBetween(9, 11));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.cenotaph.hub;
 
+import org.jspecify.annotations.Nullable;
+import dev.cenotaph.core.Positions;
+import java.util.function.LongSupplier;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -18,6 +21,9 @@ import java.util.stream.Stream;
  * <p>A call has a few seconds, whatever the store's speed. So a stretch starts short, grows while
  * it is quick, and shrinks when it fails. A subject that keeps failing alone is stepped over, and
  * the pass then goes round again in place of ending.
+ *
+ * <p>A pass ends where the log did when it began. A long one gives up to every second step to its
+ * {@link Revisits}.
  */
 final class Recount implements RowScan {
   private static final int ROWS_PER_SWEEP = 16_384;
@@ -34,11 +40,20 @@ final class Recount implements RowScan {
   private final StoreWork sweeper;
   private final Counter counter;
   private final Sweeper.Setting setting;
+  private final LongSupplier nanos;
   private long size = FIRST_FENCES;
   private long failedAlone;
   private boolean skipped;
+  private long end;
+  private @Nullable Revisits revisits;
+  private boolean revisited;
 
   Recount(StoreWork sweeper, Counter counter, Sweeper.Setting setting) {
+    this(sweeper, counter, setting, System::nanoTime);
+  }
+
+  Recount(StoreWork sweeper, Counter counter, Sweeper.Setting setting, LongSupplier nanos) {
+    this.nanos = nanos;
     this.sweeper = sweeper;
     this.counter = counter;
     this.setting = setting;
@@ -48,17 +63,26 @@ final class Recount implements RowScan {
   public Stretch scan(String cursor, int limit) throws IOException {
     long first = cursor.isEmpty() ? 1 : Long.parseLong(cursor);
     skipped &= first > 1;
-    long end = setting.horizon().getAsLong();
+    long horizon = setting.horizon().getAsLong();
+    if (revisits == null || cursor.isEmpty()) {
+      end = horizon;
+      revisits = new Revisits(nanos, end);
+    }
+    Positions recent = revisited ? Positions.NONE : revisits.next(horizon, Math.min(limit, size));
+    revisited = !recent.isEmpty();
+    if (revisited) {
+      return upTo(first - 1, revisit(recent));
+    }
     long last = Math.min(end, first + Math.min(limit, size) - 1);
-    long began = System.nanoTime();
+    long began = nanos.getAsLong();
     List<RowScan.Row> rows;
     try {
-      rows = counter.withRows(setting.fences().read(first, last).stream().map(Fence::getSubject));
-      size = System.nanoTime() - began < QUICK_NANOS ? Math.min(MOST_FENCES, 2 * size) : size;
+      rows = withRows(first, last);
+      size = nanos.getAsLong() - began < QUICK_NANOS ? Math.min(MOST_FENCES, 2 * size) : size;
     } catch (StoreFailure e) {
       size = Math.max(1, (last - first + 1) / 4);
       if (last > first) {
-        return upTo(first - 1, end, List.of());
+        return upTo(first - 1, List.of());
       }
       if (failedAlone != first) {
         failedAlone = first;
@@ -69,16 +93,29 @@ final class Recount implements RowScan {
     }
     failedAlone = 0;
     if (last < end) {
-      return upTo(last, end, rows);
+      return upTo(last, rows);
     }
     size = FIRST_FENCES;
-    return skipped ? upTo(0, end, rows) : Stretch.last(rows);
+    return skipped ? upTo(0, rows) : Stretch.last(rows);
+  }
+
+  /** The pass itself singles out a subject that fails, once it comes to it. */
+  private List<RowScan.Row> revisit(Positions recent) {
+    try {
+      return withRows(recent.lowest(1).last(), recent.last());
+    } catch (StoreFailure e) {
+      return List.of();
+    }
+  }
+
+  private List<RowScan.Row> withRows(long first, long last) throws StoreFailure {
+    return counter.withRows(setting.fences().read(first, last).stream().map(Fence::getSubject));
   }
 
   /**
    * The next incarnation would not know of a subject that was stepped over, so it starts afresh.
    */
-  private Stretch upTo(long last, long end, List<RowScan.Row> rows) {
+  private Stretch upTo(long last, List<RowScan.Row> rows) {
     String next = Long.toString(last + 1);
     return new Stretch(rows, next, skipped ? "1" : next, (double) last / end);
   }

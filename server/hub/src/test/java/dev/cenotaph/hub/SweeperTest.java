@@ -1,5 +1,8 @@
 package dev.cenotaph.hub;
 
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -300,6 +303,29 @@ class SweeperTest {
     sweeper.sweep(targets("restored", "sound"), 10);
 
     assertThat(store.rows).isEqualTo(Map.of("restored", 0L, "sound", 1L));
+  }
+
+  @Test
+  void aLongPassLooksAtTheNewestErasuresMeanwhileAndEndsThoughMoreArrive() throws IOException {
+    fence(IntStream.range(0, 9000).mapToObj(i -> "s" + i).toArray(String[]::new));
+    AtomicLong nanos = new AtomicLong();
+    List<String> counted = new ArrayList<>();
+    Recount.Counter counter =
+        subjects -> {
+          subjects.forEach(counted::add);
+          return List.of();
+        };
+    RowScan patrol = new Recount(sweeper, counter, setting, nanos::get);
+
+    RowScan.Stretch stretch = patrol.scan("", 2048);
+    fence("late");
+    nanos.set(Duration.ofMinutes(10).toNanos());
+    while (!stretch.next().isEmpty()) {
+      stretch = patrol.scan(stretch.next(), 2048);
+    }
+
+    assertThat(counted).containsSubsequence("s0", "late", "s100").endsWith("s8999");
+    assertThat(Set.copyOf(counted)).hasSize(9001);
   }
 
   @Test

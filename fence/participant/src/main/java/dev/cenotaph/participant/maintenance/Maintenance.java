@@ -66,6 +66,13 @@ public final class Maintenance {
     restoring = record.hasRestoring();
   }
 
+  /** Has the patrol take turns with other stores'. */
+  public void share(PatrolBudget budget) {
+    if (patrol != null) {
+      patrol.share(budget);
+    }
+  }
+
   public Positions withdrawn() {
     return context.lapses().withdrawn();
   }

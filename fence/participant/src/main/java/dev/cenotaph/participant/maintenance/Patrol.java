@@ -74,6 +74,7 @@ final class Patrol {
   private boolean stepping;
   private boolean reporting;
   private volatile double covered;
+  private @Nullable PatrolBudget budget;
 
   Patrol(MaintenanceContext context, RowScan scan, NodeCustody record) {
     this.context = context;
@@ -103,6 +104,10 @@ final class Patrol {
     }
   }
 
+  void share(PatrolBudget shared) {
+    budget = shared;
+  }
+
   /** How much of the latest pass is done. Any thread may call. */
   double covered() {
     return covered;
@@ -130,7 +135,16 @@ final class Patrol {
     }
   }
 
+  /** A pass that an erasure waits for is not held to the budget. */
   private void step(PatrolPass.Builder current) {
+    if (budget == null || !lapses.held().isEmpty()) {
+      scanStretch(current);
+    } else {
+      loop.schedule(budget.reserve(), () -> scanStretch(current));
+    }
+  }
+
+  private void scanStretch(PatrolPass.Builder current) {
     String from = cursor;
     Positions confirmed = lapses.swept();
     worker.call(
