@@ -51,8 +51,8 @@ public final class Host {
     this.env = env;
     backlogs = new BacklogPace(node.loop);
     patrols = new PatrolBudget(node.loop);
-    receipts = new ReceiptBatches(env.link(), node.calls);
     guards = new GuardReports(env.link(), node.calls);
+    receipts = new ReceiptBatches(node.loop, env.link(), node.calls, guests::size);
     node.barrier.followMajority();
   }
 

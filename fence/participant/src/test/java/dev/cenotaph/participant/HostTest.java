@@ -140,7 +140,7 @@ class HostTest extends Scenario {
         .containsExactlyInAnyOrderElementsOf(
             guests.stream().map(guest -> guest.identity.node()).toList());
     assertThat(authority.barriersToMembers - barriers).isLessThan(10);
-    assertThat(authority.receiptBatches - batches).isBetween(1, 3);
+    assertThat(authority.receiptBatches - batches).isEqualTo(1);
   }
 
   @Test
@@ -166,6 +166,20 @@ class HostTest extends Scenario {
 
     pass(2000);
     assertThat(guests).allMatch(guest -> guest.swept.size() == 21_001);
+  }
+
+  @Test
+  void aStoreThatSaysNothingHoldsTheOthersReceiptsBackOnlyForAMoment() {
+    Recorder quick = new Recorder("quick");
+    node.host().sweep(quick);
+    node.host().report(new Recorder("down"));
+    pass(1000);
+
+    long erasure = authority.fence("gone");
+    authority.announceFences(0);
+    pass(30);
+
+    assertThat(confirmersOf(erasure)).containsExactly("quick-0");
   }
 
   @Test

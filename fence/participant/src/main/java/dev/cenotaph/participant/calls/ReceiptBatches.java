@@ -1,5 +1,9 @@
 package dev.cenotaph.participant.calls;
 
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.core.Loop;
+import java.util.function.IntSupplier;
+import java.time.Duration;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.cenotaph.participant.AuthorityLink;
@@ -15,40 +19,76 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 
 /**
- * Sends the receipts of a host's guests together. One batch is in flight, and those that arrive
- * meanwhile make up the next. Each guest has one receipt at a time, which bounds the queue. Gate
- * loop only.
+ * Sends the receipts of a host's guests together, so that the authority stores a pass over hundreds
+ * of stores as one record. A batch leaves once receipts have stopped coming, and one is in flight.
+ * Each guest has one receipt at a time, which bounds the queue. Only for the sagas' loop.
  */
 public final class ReceiptBatches {
   private static final int BATCH_BYTES = 1 << 20;
+  private static final Duration LULL = Duration.ofMillis(10);
+  private static final long LONGEST_WAIT_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** A batch's verifications this close to its latest are all given that one's time. */
+  private static final long SAME_TIME_MS = 1000;
 
   private record Waiting(ClosableLoop guest, Receipt receipt, Consumer<ReceiptReply> answered) {}
 
+  private final Loop loop;
   private final AuthorityLink link;
   private final AuthorityCalls calls;
+  private final IntSupplier guests;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private long firstCameAt;
+  private long arrivals;
+  private boolean due;
   private boolean inFlight;
 
-  public ReceiptBatches(AuthorityLink link, AuthorityCalls calls) {
+  public ReceiptBatches(Loop loop, AuthorityLink link, AuthorityCalls calls, IntSupplier guests) {
+    this.loop = loop;
     this.link = link;
     this.calls = calls;
+    this.guests = guests;
   }
 
   /** The receipt is dropped once the guest's loop is closed. */
   public void send(ClosableLoop guest, Receipt receipt, Consumer<ReceiptReply> answered) {
+    if (waiting.isEmpty()) {
+      firstCameAt = loop.nanos();
+    }
     waiting.add(new Waiting(guest, receipt, answered));
+    long arrival = ++arrivals;
+    // A call to a store waits for the answer to its announcement.
+    if (waiting.size() >= guests.getAsInt()
+        || loop.nanos() - firstCameAt >= LONGEST_WAIT_NANOS
+        || receipt.getObservationsList().stream().anyMatch(Observation::hasCalls)) {
+      release();
+    } else {
+      loop.schedule(
+          LULL,
+          () -> {
+            if (arrival == arrivals) {
+              release();
+            }
+          });
+    }
+  }
+
+  private void release() {
+    due = !waiting.isEmpty();
     flush();
   }
 
   private void flush() {
-    if (inFlight || waiting.isEmpty()) {
+    if (inFlight || !due) {
       return;
     }
     List<Waiting> batch = new ArrayList<>();
-    for (int bytes = 0; bytes < BATCH_BYTES && !waiting.isEmpty(); ) {
+    int bytes = 0;
+    do {
       bytes += waiting.element().receipt.getSerializedSize();
       batch.add(waiting.remove());
-    }
+      due = !waiting.isEmpty();
+    } while (due && bytes + waiting.element().receipt.getSerializedSize() <= BATCH_BYTES);
     inFlight = true;
     calls.call(
         member -> attempt(member, batch),
@@ -64,9 +104,15 @@ public final class ReceiptBatches {
    */
   private CompletionStage<Runnable> attempt(int member, List<Waiting> batch) {
     List<Waiting> sent = batch.stream().filter(one -> !one.guest.closed()).toList();
-    ReceiptBatch receipts =
-        ReceiptBatch.newBuilder().addAllReceipts(Lists.transform(sent, Waiting::receipt)).build();
-    return link.confirmAll(member, receipts).thenApply(replies -> () -> handOut(sent, replies));
+    long latestMs = sent.stream().mapToLong(one -> one.receipt.getVerifiedAtMs()).max().orElse(0);
+    ReceiptBatch.Builder receipts = ReceiptBatch.newBuilder();
+    for (Waiting one : sent) {
+      boolean close = latestMs - one.receipt.getVerifiedAtMs() <= SAME_TIME_MS;
+      receipts.addReceipts(
+          close ? one.receipt.toBuilder().setVerifiedAtMs(latestMs).build() : one.receipt);
+    }
+    return link.confirmAll(member, receipts.build())
+        .thenApply(replies -> () -> handOut(sent, replies));
   }
 
   private static void handOut(List<Waiting> sent, ReceiptReplies replies) {

@@ -95,18 +95,20 @@ public final class Catalog {
 
   /** Those of some positions that may have been open at a time. The rest were complete before. */
   public Positions mayHaveBeenOpen(Positions positions, long epochMs) {
-    Positions open = positions.intersect(unsettled());
+    List<Integer> copies = new ArrayList<>();
     for (StoreCopies store : completion.registry().copies()) {
       Stamp retired = store.store().getRetired();
       for (Member copy : store.all()) {
-        open = open.plus(completion.records().verifiedSince(copy.number(), positions, epochMs));
+        copies.add(copy.number());
         Stamp ended = copy.writtenOff() ? copy.copy().getWrittenOff().getStamp() : retired;
         if (ended.getIntent().getAtMs() >= epochMs) {
           return positions;
         }
       }
     }
-    return open;
+    return positions
+        .intersect(unsettled())
+        .plus(completion.records().verifications().since(copies, positions, epochMs));
   }
 
   /**

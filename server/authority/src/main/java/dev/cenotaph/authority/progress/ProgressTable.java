@@ -33,21 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class ProgressTable {
   private static final byte INTENT = 'i';
   private static final byte REPORT = 'r';
-  private static final byte VERIFICATION = 'v';
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
-
-  /** A verification, which never changes, and a position that it is known to reach. */
-  private record Span(Verification verification, long through) {}
 
   private final Table table;
 
-  /** By node. A list reads neighbours, newest first, and one seek then serves them all. */
-  private final Map<Integer, Span> lastVerifications = new ConcurrentHashMap<>();
-
+  private final Verifications verifications;
   private final IntentTimes times = new IntentTimes(this::intents);
 
   public ProgressTable(Table table) {
     this.table = table;
+    verifications = new Verifications(table, this);
   }
 
   /** Records the intent behind every entry since the last intent, through {@code last}. */
@@ -89,35 +84,8 @@ public final class ProgressTable {
     return intents;
   }
 
-  void putVerification(int node, long last, Verification verification) {
-    table.put(key(VERIFICATION, node, last), verification.toByteArray());
-  }
-
-  /** Those of some positions that the node first confirmed at or after a time. */
-  public Positions verifiedSince(int node, Positions among, long epochMs) {
-    AtomicReference<Positions> found = new AtomicReference<>(Positions.NONE);
-    scan(
-        VERIFICATION,
-        node,
-        among.lowest(1).last(),
-        (last, value) -> {
-          Verification range = Io.call(() -> Verification.parseFrom(value));
-          if (Math.max(range.getAtMs(), range.getReceivedAtMs()) >= epochMs) {
-            found.updateAndGet(Positions.range(range.getFirst(), last)::plus);
-          }
-          return last < among.last();
-        });
-    return among.intersect(Objects.requireNonNull(found.get()));
-  }
-
-  /** Only for a position that the node has confirmed. */
-  Verification verification(int node, long position) {
-    Span span = lastVerifications.get(node);
-    if (span == null || position < span.verification.getFirst() || position > span.through) {
-      span = new Span(covering(VERIFICATION, node, position, Verification.parser()), position);
-      lastVerifications.put(node, span);
-    }
-    return span.verification;
+  public Verifications verifications() {
+    return verifications;
   }
 
   /**

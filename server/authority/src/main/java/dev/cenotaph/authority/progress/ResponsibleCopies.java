@@ -93,7 +93,7 @@ public record ResponsibleCopies(
 
   /** Only for a copy that has {@link #everConfirmed}. */
   public Verification verification(Member member) {
-    return records.verification(member.number(), position);
+    return records.verifications().get(member.number(), position);
   }
 
   /**

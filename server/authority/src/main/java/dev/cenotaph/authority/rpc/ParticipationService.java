@@ -77,15 +77,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   public void confirmAll(ReceiptBatch batch, StreamObserver<ReceiptReplies> reply) {
     var unused = Callers.require(Role.NODE);
     batch.getReceiptsList().forEach(this::requireSpeaker);
-    List<CompletableFuture<ReceiptReply>> each =
-        batch.getReceiptsList().stream().map(node.participants()::confirm).toList();
-    Replies.send(
-        CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-            .thenApply(
-                done ->
-                    ReceiptReplies.newBuilder()
-                        .addAllReplies(Lists.transform(each, CompletableFuture::join))
-                        .build()),
+    Replies.send(node.participants().confirmAll(batch),
         reply);
   }
 

@@ -157,7 +157,7 @@ public final class Access {
           DECLARE,
           ROTATE_AFTER ->
           !outcome.getOvertaken() && !outcome.hasConflict();
-      case START, RECEIPT, CHANGE_SHARD, REPORT_PLACE, GUARDS -> false;
+      case START, RECEIPT, RECEIPTS, CHANGE_SHARD, REPORT_PLACE, GUARDS -> false;
       // These decide nothing.
       case RECHECK, KIND_NOT_SET -> false;
       // These are never proposed.

@@ -1,5 +1,10 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.protocol.v1.ReceiptReplies;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import java.util.stream.Stream;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
@@ -88,14 +93,45 @@ public final class Participants {
   }
 
   public CompletableFuture<ReceiptReply> confirm(Receipt receipt) {
-    // Throws here on malformed ranges, which must never reach the state machine.
-    Positions.from(receipt.getVerified());
-    receipt.getObservationsList().forEach(Participants::check);
-    Change.Builder change = Change.newBuilder().setReceipt(atLevel(receipt));
-    return (namesSharers(receipt)
-            ? clocks.agree(change).thenCompose(agreed -> access.commit(agreed.build()))
-            : access.commit(change.build()))
+    check(receipt);
+    return commit(Change.newBuilder().setReceipt(atLevel(receipt)), namesSharers(receipt))
         .thenCompose(outcome -> withErasureTimes(outcome.getConfirmed(), receipt));
+  }
+
+  /** From level 6 the receipts are one change, so that they can share a record. */
+  public CompletableFuture<ReceiptReplies> confirmAll(ReceiptBatch batch) {
+    List<Receipt> receipts = batch.getReceiptsList();
+    if (receipts.size() < 2
+        || !replica.read(view -> view.controls().level() >= Levels.OF_0_6).orElse(false)) {
+      return all(receipts.stream().map(this::confirm));
+    }
+    receipts.forEach(Participants::check);
+    boolean sharers = receipts.stream().anyMatch(Participants::namesSharers);
+    return commit(Change.newBuilder().setReceipts(batch), sharers)
+        .thenCompose(
+            outcome ->
+                all(
+                    Streams.zip(
+                        outcome.getAllConfirmed().getRepliesList().stream(),
+                        receipts.stream(),
+                        this::withErasureTimes)));
+  }
+
+  private static CompletableFuture<ReceiptReplies> all(
+      Stream<CompletableFuture<ReceiptReply>> replies) {
+    List<CompletableFuture<ReceiptReply>> each = replies.toList();
+    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            done ->
+                ReceiptReplies.newBuilder()
+                    .addAllReplies(Lists.transform(each, CompletableFuture::join))
+                    .build());
+  }
+
+  private CompletableFuture<Outcome> commit(Change.Builder change, boolean atAgreedTime) {
+    return atAgreedTime
+        ? clocks.agree(change).thenCompose(agreed -> access.commit(agreed.build()))
+        : access.commit(change.build());
   }
 
   /** The time of such a receipt decides whether a sharer's grace period is over. */
@@ -184,6 +220,12 @@ public final class Participants {
 
   public CompletableFuture<LogHead> head() {
     return access.read(View::head);
+  }
+
+  /** Throws on malformed ranges, which must never reach the state machine. */
+  private static void check(Receipt receipt) {
+    Positions.from(receipt.getVerified());
+    receipt.getObservationsList().forEach(Participants::check);
   }
 
   private static void check(Observation seen) {

@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.protocol.v1.ReceiptReplies;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.authority.progress.Verifications;
 import dev.cenotaph.authority.placement.CopyLedger;
 import dev.cenotaph.authority.placement.MoveLedger;
 import dev.cenotaph.authority.placement.ShardLedger;
@@ -33,6 +36,7 @@ import java.util.function.Supplier;
 final class CopyCalls {
 
   private final FenceLog log;
+  private final Verifications verifications;
   private final NodeLedger nodes;
   private final CopyLedger copies;
   private final ShardLedger shards;
@@ -46,6 +50,7 @@ final class CopyCalls {
     this.stores = stores;
     this.epoch = epoch;
     log = all.log();
+    verifications = all.records().verifications();
     nodes = all.nodes();
     copies = all.copies();
     shards = all.shards();
@@ -97,6 +102,15 @@ final class CopyCalls {
         .setExempt(nodes.get(member).disk().exempt().toMessage())
         .setShard(shards.book().state(member.id()))
         .setRegisteredAt(Math.max(member.sweepsFirstThrough(), epoch.get().position()));
+  }
+
+  ReceiptReplies.Builder confirmAll(ReceiptBatch batch, long atMs) {
+    return verifications.together(
+        () -> {
+          ReceiptReplies.Builder replies = ReceiptReplies.newBuilder();
+          batch.getReceiptsList().forEach(receipt -> replies.addReplies(confirm(receipt, atMs)));
+          return replies;
+        });
   }
 
   ReceiptReply.Builder confirm(Receipt receipt, long atMs) {

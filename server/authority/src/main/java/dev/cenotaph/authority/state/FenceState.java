@@ -201,6 +201,9 @@ public final class FenceState {
           Outcome.newBuilder().setStarted(copies.start(change.getStart(), intent, format));
       case RECEIPT ->
           Outcome.newBuilder().setConfirmed(copies.confirm(change.getReceipt(), intent.getAtMs()));
+      case RECEIPTS ->
+          Outcome.newBuilder()
+              .setAllConfirmed(copies.confirmAll(change.getReceipts(), intent.getAtMs()));
       case CHANGE_SHARD ->
           Outcome.newBuilder().setShard(copies.changeShard(change.getChangeShard(), intent));
       case REGISTER -> {
