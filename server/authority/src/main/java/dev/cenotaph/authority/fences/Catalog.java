@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.fences;
 
+import dev.cenotaph.protocol.v1.StoreProgress;
+import java.util.function.Predicate;
 import dev.cenotaph.authority.progress.Completion;
 import dev.cenotaph.authority.progress.Completion.Duty;
 import dev.cenotaph.authority.progress.ErasureHistories;
@@ -190,11 +192,32 @@ public final class Catalog {
   }
 
   public Erasure describe(Entry entry) {
+    return describe(entry, duty -> false);
+  }
+
+  /**
+   * For the call that has just made the erasure. The hubs' stores that it waits for are shown as
+   * they stood then, so that hundreds of them cost no read.
+   */
+  public Erasure describeNew(Entry entry) {
+    return describe(entry, duty -> duty.store().hasHosting() && duty.pending() && !duty.faulty());
+  }
+
+  private Erasure describe(Entry entry, Predicate<Duty> notBegun) {
     List<Duty> duties = completion.duties(entry.id, entry.subject);
     Erasure.Builder erasure = summary(entry, duties);
-    duties.forEach(duty -> erasure.putStores(duty.name(), completion.progress(duty)));
-    erasure.setFirstCompletedAtMs(settledAtMs(entry, duties));
-    return new Remainders(completion).describe(erasure, duties).build();
+    List<Duty> begun = new ArrayList<>();
+    for (Duty duty : duties) {
+      if (notBegun.test(duty)) {
+        erasure.putStores(
+            duty.name(), StoreProgress.newBuilder().setLevel(duty.level().text()).build());
+      } else {
+        begun.add(duty);
+        erasure.putStores(duty.name(), completion.progress(duty));
+      }
+    }
+    erasure.setFirstCompletedAtMs(begun.size() < duties.size() ? 0 : settledAtMs(entry, duties));
+    return new Remainders(completion).describe(erasure, begun).build();
   }
 
   /**

@@ -81,7 +81,12 @@ public final class Completion {
       return copies.records().totals(member.number(), position()).getNewerRows() > 0;
     }
 
-    StoreLevel level() {
+    /** Whether the copy that speaks for the store has reported a fault of any kind. */
+    public boolean faulty() {
+      return copies.state(copies.decisive()).kept().record().getFaultsCount() > 0;
+    }
+
+    public StoreLevel level() {
       return StoreLevel.of(store().getHosting());
     }
 

@@ -146,7 +146,10 @@ public final class ErasureRoutes {
     if (id == null) {
       throw notErased(result.getGeneration(), expected != null);
     }
-    ErasureView erasure = find(id);
+    ErasureView erasure =
+        result.getCreated() && result.getErasureId() != 0
+            ? Calls.await(controls.read(view -> ErasureView.ofNew(view, result.getErasureId())))
+            : find(id);
     context.header("Location", "/v1/erasures/" + erasure.id());
     if (result.getHeldRequest() != 0) {
       String reason = Result.of(subject, result).result();

@@ -155,7 +155,14 @@ public record ErasureView(
 
   /** Whether a store was still awaited at the due date, though none has been at some time since. */
   static boolean late(Catalog catalog, Entry entry) {
-    return catalog.settledAtMs(entry) > RequestTerms.dueAtMs(entry.intent());
+    long dueAtMs = RequestTerms.dueAtMs(entry.intent());
+    return dueAtMs < System.currentTimeMillis() && catalog.settledAtMs(entry) > dueAtMs;
+  }
+
+  /** See {@link Catalog#describeNew}. */
+  static ErasureView ofNew(View view, long id) {
+    Entry entry = view.catalog().entries(Positions.of(view.ids().positionOf(id))).get(0);
+    return of(view.catalog().describeNew(entry), view, entry);
   }
 
   private static Optional<ErasureView> find(View view, long position) {
