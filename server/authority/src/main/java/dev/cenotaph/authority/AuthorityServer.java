@@ -1,5 +1,8 @@
 package dev.cenotaph.authority;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -70,6 +73,9 @@ import java.util.function.Supplier;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
+  /** Enough that a few long lists leave room for short look-ups. */
+  private static final int LOOK_UPS_AT_ONCE = 8;
+
   /** Everything to close, in the order in which it was started. */
   private final List<AutoCloseable> parts = new ArrayList<>();
 
@@ -100,6 +106,11 @@ public final class AuthorityServer implements AutoCloseable {
     RemoteMembers members = own(new RemoteMembers(config, known, replication));
     CompletableFuture<Mark> archived = new CompletableFuture<>();
     ThreadLoop changes = own(new ThreadLoop("changes"));
+    ExecutorService lookUps =
+        Executors.newFixedThreadPool(
+            LOOK_UPS_AT_ONCE,
+            new ThreadFactoryBuilder().setNameFormat("look-up-%d").setDaemon(true).build());
+    parts.add(lookUps::shutdown);
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
@@ -108,7 +119,7 @@ public final class AuthorityServer implements AutoCloseable {
             replica,
             members,
             archived,
-            new AuthorityNode.Loops(changes, own(new ThreadLoop("reads"))));
+            new AuthorityNode.Loops(changes, own(new ThreadLoop("reads")), lookUps));
     logic.barriers().keepCommitsIn(own(new CommitFile(new FolderDisk(data))));
     logic.witnesses().listKeys(refusals::newestPublicKeys);
     replication.heed(logic.witnesses()::cleared, () -> logic.notServing().isPresent());

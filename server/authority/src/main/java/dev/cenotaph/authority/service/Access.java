@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import java.util.concurrent.Executor;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -25,7 +26,7 @@ public final class Access {
 
   private record Seen<T>(long revision, long shown, T result) {}
 
-  private final Loop readLoop;
+  private final Executor lookUps;
   private final Replica replica;
   private final Function<Change, CompletableFuture<Outcome>> proposer;
   private final RollbackCheck check;
@@ -36,7 +37,7 @@ public final class Access {
       new Budget(READS_IN_FLIGHT, () -> UnavailableException.tooMany("reads"));
 
   Access(
-      Loop readLoop,
+      Executor lookUps,
       Replica replica,
       Function<Change, CompletableFuture<Outcome>> proposer,
       Disclosure disclosure,
@@ -45,7 +46,7 @@ public final class Access {
       Bootstrap bootstrap) {
     this.check = check;
     this.witnesses = witnesses;
-    this.readLoop = readLoop;
+    this.lookUps = lookUps;
     this.replica = replica;
     this.proposer = proposer;
     this.disclosure = disclosure;
@@ -195,7 +196,7 @@ public final class Access {
                             replica
                                 .read(this::current)
                                 .orElseThrow(UnavailableException::loadingSnapshot),
-                        readLoop)));
+                        lookUps)));
   }
 
   /** See {@link RollbackCheck#cleared}. */
@@ -212,7 +213,7 @@ public final class Access {
     return replica
         .group()
         .catchUp()
-        .handleAsync((done, failure) -> look(reader, failure), readLoop)
+        .handleAsync((done, failure) -> look(reader, failure), lookUps)
         .thenCompose(seen -> disclosure.once(seen.revision, seen.shown, seen.result));
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import java.util.concurrent.Executor;
 import dev.cenotaph.authority.barriers.Barriers;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.barriers.Presence;
@@ -23,9 +24,15 @@ public final class AuthorityNode {
    * Where the work runs. The two may be one loop.
    *
    * @param changes commits and acknowledges changes, and sends notices
-   * @param reads does look-ups, which may wait for the disk
+   * @param reads holds the callers who wait for a receipt
+   * @param lookUps reads the state, side by side, and may wait for the disk
    */
-  public record Loops(Loop changes, Loop reads) {}
+  public record Loops(Loop changes, Loop reads, Executor lookUps) {
+    /** With look-ups one at a time. */
+    public Loops(Loop changes, Loop reads) {
+      this(changes, reads, reads);
+    }
+  }
 
   private final Disclosure disclosure;
   private final Proposer proposer;
@@ -63,7 +70,7 @@ public final class AuthorityNode {
     witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id());
     access =
         new Access(
-            loops.reads, replica, proposer::propose, disclosure, check, witnesses, bootstrap);
+            loops.lookUps, replica, proposer::propose, disclosure, check, witnesses, bootstrap);
     Clocks clocks = new Clocks(loops.changes, links, replica);
     participants = new Participants(replica, access, clocks, cluster.id());
     CallSender calls = new CallSender(replica, access, clocks);

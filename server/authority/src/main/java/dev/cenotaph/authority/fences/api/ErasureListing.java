@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists and counts requests and erasures. Each read looks at a bounded stretch, because all
- * look-ups of a node share one loop.
+ * look-ups of a node share a few threads.
  *
  * <p>A cursor is the highest request number and the highest position that are still to be listed.
  */
