@@ -45,6 +45,11 @@ public interface Guest {
   /** The start is committed, and the authority has these confirmations on record. */
   default void begin(Positions confirmed) {}
 
+  /** Where the fence log ended when the store joined. Later erasures are swept first. */
+  default long joinedAt() {
+    return 0;
+  }
+
   /** The last fence that its saga may take for now. It must not block. */
   default long horizon() {
     return Long.MAX_VALUE;

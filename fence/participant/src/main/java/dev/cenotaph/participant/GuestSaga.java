@@ -205,8 +205,8 @@ public final class GuestSaga {
     tools.counts().opened();
     work = CopySaga.resume(node, env, setting, own, record);
     history.begin(work.receipts());
-    work.saga().limit(() -> Math.min(host.horizon(), guest.horizon()), host.backlogs);
     work.maintenance().share(host.patrols);
+    work.saga().limit(() -> Math.min(host.horizon(), guest.horizon()), host.passes, guest.joinedAt());
     guest.begin(ProgressMark.withoutAny(confirmed));
     tick();
   }

@@ -7,7 +7,7 @@ import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.calls.GuardReports;
 import dev.cenotaph.participant.calls.ReceiptBatches;
 import dev.cenotaph.participant.gate.Judge;
-import dev.cenotaph.participant.saga.BacklogPace;
+import dev.cenotaph.participant.saga.PassPace;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.GuardReport;
@@ -31,7 +31,7 @@ public final class Host {
   /** A guest's timers are coarse, and there may be hundreds of guests. */
   private static final int NODE_TICKS_PER_TICK = 4;
 
-  final BacklogPace backlogs;
+  final PassPace passes;
   final PatrolBudget patrols;
   final ReceiptBatches receipts;
   private final GuardReports guards;
@@ -49,7 +49,7 @@ public final class Host {
   Host(Wiring node, Environment env) {
     this.node = node;
     this.env = env;
-    backlogs = new BacklogPace(node.loop);
+    passes = new PassPace(node.loop);
     patrols = new PatrolBudget(node.loop);
     guards = new GuardReports(env.link(), node.calls);
     receipts = new ReceiptBatches(node.loop, env.link(), node.calls, guests::size);

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FolderDisk;
@@ -20,6 +21,29 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostTest extends Scenario {
+  /** Its tasks wait, as if for a store, and take none of the host's time. */
+  private record SlowLoop(Loop loop, Duration delay) implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      loop.schedule(delay, task);
+    }
+
+    @Override
+    public void schedule(Duration after, Runnable task) {
+      loop.schedule(after.plus(delay), task);
+    }
+
+    @Override
+    public long nanos() {
+      return loop.nanos();
+    }
+
+    @Override
+    public long epochMillis() {
+      return loop.epochMillis();
+    }
+  }
+
   /** A store that records the subjects that it is asked to sweep. */
   private final class Recorder implements Guest, RemoteEngine, RowScan {
     final List<String> swept = new ArrayList<>();
@@ -28,6 +52,8 @@ class HostTest extends Scenario {
     boolean endless;
     int scans;
     Positions saved = Positions.NONE;
+    long joinedAt;
+    Duration callTime = Duration.ZERO;
 
     Recorder(String name) {
       identity = new Identity("test", new StoreSpec(name, StoreKind.EXTERNAL, 1, null), 0);
@@ -73,8 +99,13 @@ class HostTest extends Scenario {
     }
 
     @Override
+    public long joinedAt() {
+      return joinedAt;
+    }
+
+    @Override
     public Loop engineLoop() {
-      return loop;
+      return new SlowLoop(loop, callTime);
     }
 
     @Override
@@ -144,28 +175,33 @@ class HostTest extends Scenario {
   }
 
   @Test
-  void backlogsShareOnePaceAndNewErasuresPassThem() {
+  void newErasuresPassABurstWhichGoesOldestFirstAndPassesAJoin() {
     IntStream.range(0, 20_000).forEach(i -> authority.fence("old" + i));
     authority.announceFences(0);
     pass(1000);
     List<Recorder> guests = IntStream.range(0, 10).mapToObj(i -> new Recorder("s" + i)).toList();
-    guests.forEach(node.host()::sweep);
-
+    for (Recorder guest : guests) {
+      guest.joinedAt = 20_000;
+      guest.callTime = Duration.ofMillis(50);
+      node.host().sweep(guest);
+    }
     pass(500);
-    assertThat(guests).allSatisfy(guest -> assertThat(guest.swept.size()).isBetween(4000, 7000));
+    assertThat(guests).allSatisfy(guest -> assertThat(guest.swept.size()).isBetween(1000, 7000));
 
     long urgent = authority.fence("urgent");
     authority.announceFences(0);
-    pass(10);
+    pass(500);
     assertThat(confirmersOf(urgent)).hasSize(guests.size());
 
-    IntStream.range(0, 1000).forEach(i -> authority.fence("burst" + i));
+    IntStream.range(0, 6000).forEach(i -> authority.fence("burst" + i));
     authority.announceFences(0);
-    pass(300);
-    assertThat(confirmersOf(urgent + 500)).hasSize(guests.size());
-
-    pass(2000);
-    assertThat(guests).allMatch(guest -> guest.swept.size() == 21_001);
+    pass(10_000);
+    assertThat(guests)
+        .allSatisfy(
+            guest ->
+                assertThat(guest.swept)
+                    .hasSize(26_001)
+                    .containsSubsequence("burst5999", "burst0", "burst3000", "burst5000", "old0"));
   }
 
   @Test

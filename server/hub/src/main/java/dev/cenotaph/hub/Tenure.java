@@ -72,6 +72,11 @@ record Tenure(
   }
 
   @Override
+  public long joinedAt() {
+    return tenant.listed().getHosting().getJoinedAt();
+  }
+
+  @Override
   public long horizon() {
     return engine.horizon();
   }

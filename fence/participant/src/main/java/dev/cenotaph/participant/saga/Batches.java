@@ -14,7 +14,9 @@ interface Batches {
   /** {@code size} gives the size that a batch may have now, from the most that is wanted. */
   Positions forBacklog(Positions todo, IntUnaryOperator size);
 
-  /** Says that the backlog's lane has ended a pass. */
+  /** Each says that its lane has ended a pass. */
+  default void newestIdle() {}
+
   default void backlogIdle() {}
 
   /** For a saga that has a node to itself. Its two lanes work from both ends. */
@@ -33,62 +35,89 @@ interface Batches {
   }
 
   /**
-   * For a saga that shares a {@link BacklogPace}. Only new fences need no turn. The backlog is
-   * taken newest first, so that a burst of erasures does not wait behind the years that a joining
-   * store has to count.
+   * For a saga that shares a {@link PassPace}. A backlog is taken oldest first, except that the
+   * years which a joining store has to count come after everything since it joined.
    */
   final class InTurn implements Batches {
-    private enum Turn {
-      NONE,
-      AWAITED,
-      GIVEN
-    }
-
-    private final BacklogPace pace;
-    private final Runnable given;
-    private Turn turn = Turn.NONE;
-    private Runnable endTurn = () -> {};
+    private final Turn newest;
+    private final Turn backlog;
+    private final Positions beforeJoining;
 
     /** {@code given} is run when a turn comes. */
-    InTurn(BacklogPace pace, Runnable given) {
-      this.pace = pace;
-      this.given = given;
+    InTurn(PassPace pace, long joinedAt, Runnable given) {
+      newest = new Turn(pace.newest, given);
+      backlog = new Turn(pace.backlogs, given);
+      beforeJoining = Positions.range(1, joinedAt);
     }
 
     @Override
     public Positions forNewest(Positions todo, Positions taken) {
-      return todo.size() <= NEWEST
-          ? todo
-          : todo.minus(Positions.range(1, taken.last())).highest(NEWEST);
+      return newest.take(
+          todo.size() <= NEWEST
+              ? todo
+              : todo.minus(Positions.range(1, taken.last())).highest(NEWEST));
     }
 
     @Override
     public Positions forBacklog(Positions todo, IntUnaryOperator size) {
-      Positions next =
-          todo.size() > NEWEST ? todo.highest(size.applyAsInt(BacklogPace.BATCH)) : Positions.NONE;
-      if (turn == Turn.GIVEN) {
-        turn = Turn.NONE;
-        if (next.isEmpty()) {
-          endTurn.run();
-        }
-        return next;
+      if (todo.size() <= NEWEST) {
+        return backlog.take(Positions.NONE);
       }
-      if (turn == Turn.NONE && !next.isEmpty()) {
-        turn = Turn.AWAITED;
-        pace.awaitTurn(
-            next.size(),
-            end -> {
-              endTurn = end;
-              turn = Turn.GIVEN;
-              given.run();
-            });
-      }
-      return Positions.NONE;
+      int most = size.applyAsInt(PassPace.BATCH);
+      Positions since = todo.minus(beforeJoining).lowest(most);
+      return backlog.take(since.plus(todo.intersect(beforeJoining).highest(most - since.size())));
+    }
+
+    @Override
+    public void newestIdle() {
+      newest.end.run();
     }
 
     @Override
     public void backlogIdle() {
-      endTurn.run();
+      backlog.end.run();
+    }
+  }
+
+  /** One lane's place among those that wait. */
+  final class Turn {
+    private final PassPace.Turns turns;
+    private final Runnable whenGiven;
+    private boolean awaited;
+    private boolean given;
+    private Runnable end = () -> {};
+
+    private Turn(PassPace.Turns turns, Runnable whenGiven) {
+      this.turns = turns;
+      this.whenGiven = whenGiven;
+    }
+
+    /** Gives the batch back if it is this lane's turn, and otherwise asks for one. */
+    private Positions take(Positions batch) {
+      if (given) {
+        given = false;
+        if (batch.isEmpty()) {
+          end.run();
+        }
+        return batch;
+      }
+      if (!awaited && !batch.isEmpty()) {
+        awaited = true;
+        turns.await(
+            batch.size(),
+            ended -> {
+              end = ended;
+              awaited = false;
+              given = true;
+              whenGiven.run();
+              // A saga that has ended, or that has nothing left to take, passes its turn on.
+              if (given) {
+                given = false;
+                ended.run();
+              }
+            });
+      }
+      return Positions.NONE;
     }
   }
 }

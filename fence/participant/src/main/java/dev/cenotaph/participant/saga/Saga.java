@@ -151,10 +151,10 @@ public final class Saga {
     }
   }
 
-  /** Takes only the fences up to a position, and a backlog only in turn with other sagas. */
-  public void limit(LongSupplier position, BacklogPace shared) {
+  /** Takes only the fences up to a position, and only in turn with other sagas. */
+  public void limit(LongSupplier position, PassPace shared, long joinedAt) {
     horizon = position;
-    batches = new Batches.InTurn(shared, changed);
+    batches = new Batches.InTurn(shared, joinedAt, changed);
   }
 
   /** Says that a scan found no row at all in the store, before the gate had admitted anything. */
@@ -412,6 +412,8 @@ public final class Saga {
           lane.busy = false;
           if (lane.equals(backlog)) {
             batches.backlogIdle();
+          } else if (lane.equals(newest)) {
+            batches.newestIdle();
           }
           changed.run();
         };
