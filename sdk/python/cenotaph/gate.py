@@ -6,10 +6,12 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Literal
+from functools import partial
+from typing import Any, Literal
 
 from ._http import Request, Transport
 from ._ids import checked, segment
+from ._merging import Merging
 from .authority import Subject
 from .errors import CenotaphError, Unavailable
 
@@ -54,10 +56,11 @@ class Gate:
         timeout_s: float = 30,
     ) -> None:
         self._path = f"/v1/stores/{segment(service)}/gate"
-        self._hubs = random.sample(list(hubs), len(hubs))
+        self._hubs = urls = random.sample(list(hubs), len(hubs))
         self._transport = Transport(token, ca_pem, timeout_s)
         self._hasty = Transport(token, ca_pem, _HASTE_S)
         self._rest_until = float("-inf")
+        self._merging = Merging(partial(self._transport.call, lambda failed: urls))
         self._unanswered: deque[tuple[str, int]] = deque(maxlen=_MOST_UNANSWERED)
 
     def judge(
@@ -73,9 +76,9 @@ class Gate:
         hub answers, the writes wait in memory for their audit events, unless `keep` has saved them.
         """
         path = f"{self._path}?undated={undated}" if undated else self._path
-        body = {"writes": _claims(writes), "reads": [checked(subject) for subject in reads]}
+        body: dict[str, list[Any]] = {"writes": _claims(writes), "reads": list(map(checked, reads))}
         try:
-            response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
+            response = self._merging.call(path, body)
         except Unavailable:
             self.remember(writes, keep)
             raise

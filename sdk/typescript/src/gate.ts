@@ -2,6 +2,7 @@ import type { Subject } from "./authority.js";
 import { Problem, Unavailable } from "./errors.js";
 import { post, Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
+import { Merging } from "./merging.js";
 
 const MOST_UNANSWERED = 10_000;
 const HASTE_MS = 1000;
@@ -33,6 +34,7 @@ export class Gate {
   readonly #path: string;
   readonly #hubs: string[];
   readonly #transport: Transport;
+  readonly #merging = new Merging((request) => this.#transport.call(() => this.#hubs, request));
   #unanswered: Claim[] = [];
   #restUntil = 0;
 
@@ -133,9 +135,9 @@ export class Gate {
   }
 
   /** Keeps the writes that get no verdict, to be put on record once a hub answers. */
-  async #send(path: string, body: { writes: Claim[] }, keep?: Keep) {
+  async #send(path: string, body: { writes: Claim[]; reads: string[] }, keep?: Keep) {
     try {
-      return await this.#transport.call(() => this.#hubs, post(path, body));
+      return await this.#merging.call(path, body);
     } catch (error) {
       if (error instanceof Unavailable) await this.remember(body.writes, keep);
       throw error;
