@@ -206,7 +206,8 @@ public final class GuestSaga {
     work = CopySaga.resume(node, env, setting, own, record);
     history.begin(work.receipts());
     work.maintenance().share(host.patrols);
-    work.saga().limit(() -> Math.min(host.horizon(), guest.horizon()), host.passes, guest.joinedAt());
+    work.saga()
+        .limit(() -> Math.min(host.horizon(), guest.horizon()), host.passes, guest.joinedAt());
     guest.begin(ProgressMark.withoutAny(confirmed));
     tick();
   }

@@ -1,12 +1,12 @@
 package dev.cenotaph.participant;
 
-import dev.cenotaph.participant.maintenance.PatrolBudget;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.calls.GuardReports;
 import dev.cenotaph.participant.calls.ReceiptBatches;
 import dev.cenotaph.participant.gate.Judge;
+import dev.cenotaph.participant.maintenance.PatrolBudget;
 import dev.cenotaph.participant.saga.PassPace;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;

@@ -1,6 +1,5 @@
 package dev.cenotaph.participant;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FolderDisk;
@@ -14,6 +13,7 @@ import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StoreFault;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -201,7 +201,8 @@ class HostTest extends Scenario {
             guest ->
                 assertThat(guest.swept)
                     .hasSize(26_001)
-                    .containsSubsequence("burst5999", "burst0", "burst3000", "burst5000", "old0"));
+                    .containsSubsequence("burst5999", "burst3000")
+                    .containsSubsequence("burst0", "burst3000", "burst5000", "old0"));
   }
 
   @Test

@@ -1,8 +1,6 @@
 package dev.cenotaph.hub;
 
-import org.jspecify.annotations.Nullable;
 import dev.cenotaph.core.Positions;
-import java.util.function.LongSupplier;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -10,8 +8,10 @@ import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The patrol of a store whose rows cannot be listed. It goes through the fence log instead, and has

@@ -1,8 +1,5 @@
 package dev.cenotaph.hub;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,9 +15,12 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.HostedStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;

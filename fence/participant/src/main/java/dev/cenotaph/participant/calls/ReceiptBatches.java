@@ -1,22 +1,21 @@
 package dev.cenotaph.participant.calls;
 
-import dev.cenotaph.protocol.v1.Observation;
-import dev.cenotaph.core.Loop;
-import java.util.function.IntSupplier;
-import java.time.Duration;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptBatch;
 import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * Sends the receipts of a host's guests together, so that the authority stores a pass over hundreds

@@ -1,7 +1,5 @@
 package dev.cenotaph.authority.fences;
 
-import dev.cenotaph.protocol.v1.StoreProgress;
-import java.util.function.Predicate;
 import dev.cenotaph.authority.progress.Completion;
 import dev.cenotaph.authority.progress.Completion.Duty;
 import dev.cenotaph.authority.progress.ErasureHistories;
@@ -24,10 +22,12 @@ import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.StoreProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Finds erasures in one {@link View}. Each filter is a set of positions, worked out from ranges or

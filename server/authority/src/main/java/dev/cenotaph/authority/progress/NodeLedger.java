@@ -183,7 +183,9 @@ public final class NodeLedger {
     Positions fresh = verified.minus(get(member).progress());
     fresh.forEachRange(
         (first, last) ->
-            records.verifications().put(member.number(), last, verification.setFirst(first).build()));
+            records
+                .verifications()
+                .put(member.number(), last, verification.setFirst(first).build()));
     NodeState node = get(member).confirmed(sequence, verification.getReceivedAtMs(), fresh);
     node = custody.verified(member, node, verified, verification.getAtMs());
     return inspections.verified(member, node, verified, verification.getAtMs());

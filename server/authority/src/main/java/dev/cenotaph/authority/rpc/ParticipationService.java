@@ -2,7 +2,6 @@ package dev.cenotaph.authority.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
@@ -28,7 +27,6 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -77,8 +75,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   public void confirmAll(ReceiptBatch batch, StreamObserver<ReceiptReplies> reply) {
     var unused = Callers.require(Role.NODE);
     batch.getReceiptsList().forEach(this::requireSpeaker);
-    Replies.send(node.participants().confirmAll(batch),
-        reply);
+    Replies.send(node.participants().confirmAll(batch), reply);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.service;
 
-import java.util.concurrent.Executor;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -8,9 +7,9 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.witness.RollbackCheck;
 import dev.cenotaph.authority.witness.Witnesses;
-import dev.cenotaph.core.Loop;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.service;
 
-import java.util.concurrent.Executor;
 import dev.cenotaph.authority.barriers.Barriers;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.barriers.Presence;
@@ -16,6 +15,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /** One authority node's logic, assembled. It starts to work as soon as its group has caught up. */

@@ -1,13 +1,10 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.protocol.v1.ReceiptReplies;
-import dev.cenotaph.protocol.v1.ReceiptBatch;
-import java.util.stream.Stream;
-import com.google.common.collect.Streams;
-import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.placement.ForgottenMove;
 import dev.cenotaph.authority.state.View;
@@ -23,6 +20,8 @@ import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.Remainder;
 import dev.cenotaph.protocol.v1.ShardChange;
@@ -35,6 +34,7 @@ import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The calls of a store node that need the leader. They throw and fail as {@link Authority}'s do.

@@ -1,13 +1,11 @@
 package dev.cenotaph.authority.state;
 
-import dev.cenotaph.protocol.v1.ReceiptReplies;
-import dev.cenotaph.protocol.v1.ReceiptBatch;
-import dev.cenotaph.authority.progress.Verifications;
 import dev.cenotaph.authority.placement.CopyLedger;
 import dev.cenotaph.authority.placement.MoveLedger;
 import dev.cenotaph.authority.placement.ShardLedger;
 import dev.cenotaph.authority.progress.NodeLedger;
 import dev.cenotaph.authority.progress.RecoveryEpoch;
+import dev.cenotaph.authority.progress.Verifications;
 import dev.cenotaph.authority.state.Ledgers.Revision;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
@@ -22,6 +20,8 @@ import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
