@@ -73,7 +73,7 @@ public final class BorrowedSegments implements Closeable {
     }
     if (!segment.equals(offered)) {
       Path file = folder.resolve(Long.toString(put.offset));
-      linked = segment.linkAs(file);
+      linked = segment.linkAs(new LogSegment.Name(file));
       offered = segment;
       if (linked) {
         links.put(put.offset, new Link(file));
@@ -213,11 +213,18 @@ public final class BorrowedSegments implements Closeable {
     /** Fills the buffer, as far as the file goes. */
     void read(long position, ByteBuffer into) throws IOException {
       FileChannel open = kept == null ? keepOpen() : kept;
-      try (FileChannel once = open == null ? FileChannel.open(file, READ) : null) {
-        FileChannel channel = open == null ? once : open;
-        for (int read = 0; read >= 0 && into.hasRemaining(); ) {
-          read = channel.read(into, position + into.position());
-        }
+      if (open != null) {
+        fill(into, open, position);
+        return;
+      }
+      try (FileChannel once = FileChannel.open(file, READ)) {
+        fill(into, once, position);
+      }
+    }
+
+    private static void fill(ByteBuffer into, FileChannel from, long position) throws IOException {
+      for (int read = 0; read >= 0 && into.hasRemaining(); ) {
+        read = from.read(into, position + into.position());
       }
     }
 

@@ -19,8 +19,13 @@ public abstract class Changes extends AbstractList<Change> {
   public interface Visitor {
     void put(PackedPut put) throws IOException;
 
-    /** The change may be a put too, such as one with an idempotency key. */
+    /** The change may be a put too, such as one with a side file. */
     void other(Change change) throws IOException;
+
+    /** A put with an idempotency key, in both forms. Only the change has that key. */
+    default void keyed(PackedPut put, Change change) throws IOException {
+      other(change);
+    }
   }
 
   protected abstract void showTo(Visitor visitor) throws IOException;
@@ -96,6 +101,11 @@ public abstract class Changes extends AbstractList<Change> {
     @Override
     public void put(PackedPut put) throws IOException {
       next.put(put);
+    }
+
+    @Override
+    public void keyed(PackedPut put, Change change) throws IOException {
+      next.keyed(put, change);
     }
 
     @Override

@@ -8,9 +8,12 @@ import java.nio.file.Path;
  * bytes of applied records are synced, and never change. What follows them may.
  */
 public interface LogSegment {
+  /** A file's name in an engine's folder. The log, which knows no paths, only passes it on. */
+  record Name(Path file) {}
+
   /**
    * Gives the file another name, and says whether it has. From then on the log neither reuses it
    * nor cuts it short of those records.
    */
-  boolean linkAs(Path link) throws IOException;
+  boolean linkAs(Name link) throws IOException;
 }

@@ -20,10 +20,10 @@ public final class LendingLog {
 
   private record Segment(Path file, boolean lends) implements LogSegment {
     @Override
-    public boolean linkAs(Path link) throws IOException {
+    public boolean linkAs(Name link) throws IOException {
       if (lends) {
-        DurableFiles.createFolder(link.getParent());
-        Files.createLink(link, file);
+        DurableFiles.createFolder(link.file().getParent());
+        Files.createLink(link.file(), file);
       }
       return lends;
     }

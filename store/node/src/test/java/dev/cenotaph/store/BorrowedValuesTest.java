@@ -42,7 +42,8 @@ class BorrowedValuesTest {
       TestNode primary = shard.primary();
       for (int round = 0; round < 2; round++) {
         primary.put("bob", 20 * round, 20 * round + 10);
-        primary.write("ann" + round, "k", text(ANNS));
+        String idempotencyKey = round == 0 ? null : "once";
+        primary.write(new Write(0, "ann" + round, 1, "k", text(ANNS), null, idempotencyKey));
         primary.put("bob", 20 * round + 10, 20 * round + 20);
         for (TestNode node : shard.nodes) {
           node.awaitCaughtUpWith(primary);

@@ -201,6 +201,11 @@ public final class AppendLogEngine implements RowEngine {
     }
 
     @Override
+    public void keyed(PackedPut put, Change change) throws IOException {
+      put(put);
+    }
+
+    @Override
     public void other(Change change) throws IOException {
       if (change instanceof Change.Put put) {
         put(PackedPut.of(put));

@@ -57,6 +57,11 @@ final class IndexedPacks {
     }
 
     @Override
+    public void keyed(PackedPut put, Change change) throws IOException {
+      put(put);
+    }
+
+    @Override
     public void other(Change change) throws IOException {
       if (change instanceof Change.Put put) {
         add(put, writer.add(put.value()));

@@ -111,7 +111,7 @@ final class Packs {
     if (!segment.equals(offered)) {
       endLoan();
       long name = names.nextLong();
-      borrowed = segment.linkAs(file(name)) ? name : null;
+      borrowed = segment.linkAs(new LogSegment.Name(file(name))) ? name : null;
       offered = segment;
     }
     Long pack = borrowed;

@@ -2,6 +2,7 @@ package dev.cenotaph.store.data;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.LogSegment;
 import dev.cenotaph.store.log.Lender;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -13,16 +14,16 @@ import java.nio.file.Path;
  *
  * @param allowed is asked for each segment
  */
-record FolderLender(Path folder, Io.Call<Boolean> allowed) implements Lender {
+public record FolderLender(Path folder, Io.Call<Boolean> allowed) implements Lender {
   /** No link can be made if the log and the data are on different file systems. */
   @Override
-  public boolean link(String name, Path as) throws IOException {
+  public boolean link(String name, LogSegment.Name as) throws IOException {
     if (!allowed.call()) {
       return false;
     }
-    DurableFiles.createFolder(as.resolveSibling(""));
+    DurableFiles.createFolder(as.file().resolveSibling(""));
     try {
-      Files.createLink(as, folder.resolve(name));
+      Files.createLink(as.file(), folder.resolve(name));
       return true;
     } catch (FileSystemException cannotLink) {
       return false;

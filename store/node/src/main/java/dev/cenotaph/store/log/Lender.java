@@ -1,7 +1,7 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.engines.LogSegment;
 import java.io.IOException;
-import java.nio.file.Path;
 
 /**
  * Joins a folder of segments to an engine that borrows them. Engines take files by path, and know
@@ -12,7 +12,7 @@ public interface Lender {
   Lender NONE =
       new Lender() {
         @Override
-        public boolean link(String name, Path as) {
+        public boolean link(String name, LogSegment.Name as) {
           return false;
         }
 
@@ -23,7 +23,7 @@ public interface Lender {
       };
 
   /** Gives one of the folder's files another name, and says whether it has. */
-  boolean link(String name, Path as) throws IOException;
+  boolean link(String name, LogSegment.Name as) throws IOException;
 
   /** Whether the file has another name, so that it must not be written over. */
   boolean isShared(String name);

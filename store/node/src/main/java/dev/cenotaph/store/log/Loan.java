@@ -2,7 +2,6 @@ package dev.cenotaph.store.log;
 
 import dev.cenotaph.engines.LogSegment;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +17,7 @@ final class Loan implements LogSegment {
   }
 
   @Override
-  public synchronized boolean linkAs(Path link) throws IOException {
+  public synchronized boolean linkAs(Name link) throws IOException {
     return !withdrawn && lender.link(name, link);
   }
 

@@ -86,6 +86,8 @@ public final class Records extends Changes {
       for (var record = new RecordCursor(frame); record.next(); ) {
         if (record.isPlainPut()) {
           visitor.put(record.fields);
+        } else if (record.type() == RecordCodec.PUT) {
+          visitor.keyed(record.fields, toChange(record));
         } else {
           visitor.other(toChange(record));
         }
