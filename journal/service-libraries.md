@@ -19,6 +19,21 @@ Both depend on nothing. A service has its own driver, pool and web framework, an
 
 TypeScript uses `node:http` and not `fetch`, because a URL parser resolves `%2E%2E`, and `..` is a valid id.
 
+## Java joins the caller's transaction
+
+A Spring service has its transaction before any library is called, so the first choice above was no option. Each of its risks needed another answer.
+
+| Risk | Answer |
+|---|---|
+| Autocommit | It is refused. |
+| The fence is called after the first insert, and its exception is caught | The lock works in any order. The starter makes the transaction fail at its commit. |
+| A reopened subject's "old" rows are the transaction's own | They are never deleted in it. The write fails, and a thread deletes what is left once it has ended. |
+| There is no hook before the commit, and JPA flushes late | A reopened subject's tally is dropped in the write. A thread takes it again behind the guard's lock. |
+| Saving a refusal needs a second connection, and refused writers hold them all | A thread saves it, and the writer waits a second at most. |
+
+An annotation was left out. It would need an order among the transaction's proxies and an expression language, to save no line.
+The library uses the light gate client and Jackson. The full client would bring gRPC and Netty into every app.
+
 ## `check-service`
 
 A sound service must pass on any machine, so no check fails merely because a step was slow. The gate holds a verdict back until the sweep is over, and a write pauses with its transaction open. Those two

@@ -9,7 +9,6 @@ import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.LocalFence;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sets every erased subject's guard in a service with a local fence, in the order of the fence log,
@@ -30,7 +29,7 @@ final class GuardPass {
   private volatile long through = -1;
 
   /** The authority's word and the store's epoch, as they were in the last step. */
-  private volatile @Nullable LocalFence followed;
+  private volatile LocalFence followed = LocalFence.getDefaultInstance();
 
   private volatile long epochSeen;
 

@@ -1,0 +1,54 @@
+# The local fence
+
+## The problem
+
+Each write of a fenced service asked a hub, which asked the authority. In an adoption trial, 1,327 payments in a row failed while the authority was down for a minute. The guard's exclusive lock also made a busy merchant 3 to 16 times slower.
+There are about 200,000 writes for every five erasures, so the erasure should do the waiting.
+
+| Option | Verdict |
+|---|---|
+| A lease, as built-in stores have | Rejected. It ends, so payments still stop, and it needs a clock. |
+| Accept writes in an outage and sweep again | Rejected. It gives up the first promise. |
+| **Go by the guard, and acknowledge only once it is set** | Chosen. The promise holds as written. |
+
+## What the model decided
+
+`testing/models/localfence.pml` came first. Its two sound searches have about 540,000 and 180,000 states. A search with three fences, three changes of mode and two losses did not end in 100 s, and is not run. Each of these simpler designs has a counterexample:
+
+| Simpler design | What breaks it |
+|---|---|
+| Vouch for a database that has all that was *reported* | A guard is set, a failover loses it, the process is vouched for, and then the late report acknowledges the erasure. So a database needs every fence behind a barrier. |
+| Note the server after the hub has answered | A failover comes between the two. |
+| Stop waiting as soon as the operator chooses `gate` | A process that reaches no hub never hears of it. So the change goes through the database, and each write reads it. |
+| A flag in place of the epoch | The mode goes to `gate` and back while a process is cut off. |
+| Let any hub write the epoch | A hub that was paused writes an old one. |
+| Raise the guard at a reopening | Restored rows pass for new ones. So a reopened subject's first write asks the gate. |
+
+The model has no recovery of the authority. For that, the hubs' memory of the mode is merged like their other orders, and a database with a higher epoch than the authority's makes it wait again. `guarded` carries 20 bits of the log's hash, so a position from a forgotten history does not count.
+
+## How the report travels
+
+The authority could have treated the service as the holder of an endless lease. But leases also hold back *reads* that show a fence, so one service's outage would have failed the console. Receipts would have tied guards to a saga that an operator can pause.
+So the report is a command of its own, with one in flight for each hub. The positions are kept outside the directives, since each change of those goes to every hub with the list of all stores.
+
+Once the guards have not moved for 2.5 s, callers no longer wait. Otherwise each of 9,000 erasures would pay that time.
+
+## Which server is this?
+
+A pool hides new connections, so the guard's own statement also names the server. PostgreSQL has its start time. MySQL has no such function, and `SHOW STATUS` would be a second statement. `UUID_SHORT() >> 24` is its start in seconds, and rises by one every 16 million calls, so a drift of one is allowed.
+A replica has no name at all: it could be vouched for, fall behind, and be promoted with the same start time.
+
+## Sharing the guard
+
+In PostgreSQL, a new `FOR SHARE` passes an update that waits for the row. With overlapping writers the sweep never got its lock, which `check-service` now shows. An advisory lock in the same statement gives a fair queue. It takes a place in the shared table of locks, so a write for over 64 subjects locks exclusively.
+
+MySQL gave no single statement that is always right:
+
+| Option | Verdict |
+|---|---|
+| A locking read, then an insert if the guard is missing | At `REPEATABLE READ` it locks the gap, and two first writes deadlock. A joined transaction cannot roll back and begin again. |
+| A plain read first | It takes the snapshot before the app's own `SELECT FOR UPDATE`, which could let an app spend a balance twice. |
+| An upsert that returns the guard through `LAST_INSERT_ID` | Exclusive, and each driver reports it differently. |
+| **`INSERT IGNORE` unless the process knows that the guard exists, then a locking read** | Chosen. A subject costs two statements until the process has seen its guard, and then one. It remembers 100,000. |
+
+Those three were rejected on paper. In Python and TypeScript the gate's path keeps its exclusive lock, because the manual promised one write at a time.
