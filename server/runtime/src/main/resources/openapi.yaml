@@ -1440,6 +1440,8 @@ paths:
                 required: [writes, reads]
                 additionalProperties: false
                 properties:
+                  stamp: {type: integer, description: "For a store that works in the background: the authority's time before the verdicts, in ms"}
+                  closed: {type: string, description: "For such a store: the fences whose late writes the hub has seen refused"}
                   writes:
                     type: array
                     items:

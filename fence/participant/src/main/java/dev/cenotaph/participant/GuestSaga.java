@@ -208,6 +208,10 @@ public final class GuestSaga {
     work.maintenance().share(host.patrols);
     work.saga()
         .limit(() -> Math.min(host.horizon(), guest.horizon()), host.passes, guest.joinedAt());
+    if (guest.horizon() < Long.MAX_VALUE) {
+      // It may need days for the erasures from before it joined, and must be patrolled meanwhile.
+      work.saga().excuse(work.saga().quarantine().minus(confirmed));
+    }
     guest.begin(ProgressMark.withoutAny(confirmed));
     tick();
   }

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,9 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
   /** The last erasure that the authority has on record as confirmed, or that may join those. */
   private final AtomicLong reached = new AtomicLong();
+
+  /** Rows of confirmed erasures, which are a lapse even if the next report leaves them out. */
+  private final Set<Job.Owner> unpatrolled = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable Known known;
   private volatile @Nullable Known patrolled;
@@ -243,6 +247,9 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
   public boolean wantsPass(boolean scheduled) {
     Known now = known;
     boolean rested = System.nanoTime() - patrolledAt >= BETWEEN_FINDS_NANOS;
+    if (now != null && !unpatrolled.isEmpty()) {
+      return true;
+    }
     return now != null
         && now != patrolled
         && (scheduled || (rested && !now.found.isEmpty()))
@@ -255,8 +262,11 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
     Known now = current();
     patrolled = now;
     patrolledAt = System.nanoTime();
+    Set<Job.Owner> owners = new HashSet<>(unpatrolled);
+    unpatrolled.removeAll(owners);
+    owners.addAll(now.found.keySet());
     return Stretch.last(
-        now.found.keySet().stream()
+        owners.stream()
             .map(owner -> new Row(owner.subject(), owner.generation(), ByteString.EMPTY))
             .toList());
   }
@@ -267,7 +277,11 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
     return 0;
   }
 
+  /**
+   * No patrol runs during a fault, so the fault itself must answer for the rows that were found.
+   */
   private static Survey surveyOf(BackgroundStore store, Job.Report report) {
+    boolean found = !report.found().isEmpty();
     Survey.Builder survey =
         Survey.newBuilder().setEvidence(store.evidence()).setWaitingFor(report.waitingFor());
     for (String part : store.covered()) {
@@ -279,7 +293,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
           .setKind(StoreFault.Kind.NOT_COVERED)
           .setName(fault.name())
           .setDetail(fault.detail())
-          .setMayHoldErasedRows(fault.mayHoldErasedRows());
+          .setMayHoldErasedRows(fault.mayHoldErasedRows() || found);
     }
     return survey.build();
   }
@@ -324,6 +338,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
       FencePoint point = report.clean();
       long clean = point.liesOn(setting.fences()) ? point.position() : 0;
       Survey survey = surveyOf(store(), report);
+      noteLapses(report.found());
       reached.accumulateAndGet(clean, Math::max);
       // The faults come first, so that no confirmation passes between the two.
       lastSurvey = survey;
@@ -331,6 +346,17 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
           new Known(
               clean, report.found(), Multimaps.index(report.found().keySet(), Owner::subject));
       failure = null;
+    }
+
+    private void noteLapses(Map<Owner, Long> found) {
+      Known last = known;
+      Fences confirmed = confirmed();
+      for (Owner owner : found.keySet()) {
+        if ((last == null || !last.found.containsKey(owner))
+            && confirmed.of(owner.subject(), owner.generation()) != Fences.Fate.LIVE) {
+          unpatrolled.add(owner);
+        }
+      }
     }
 
     @Override
