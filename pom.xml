@@ -18,6 +18,7 @@
     <module>api/protocol</module>
     <module>api/client</module>
     <module>api/gate</module>
+    <module>api/kafka</module>
     <module>api/proof</module>
     <module>api/store</module>
     <module>api/contract</module>
@@ -34,6 +35,7 @@
     <module>store/engines</module>
     <module>connectors/postgres</module>
     <module>connectors/redis</module>
+    <module>connectors/kafka</module>
     <module>tools/cli</module>
     <module>tools/launcher</module>
     <module>tools/intake</module>
@@ -43,6 +45,7 @@
     <module>examples/notes</module>
     <module>testing/simulation</module>
     <module>testing/system-tests</module>
+    <module>testing/kafka</module>
     <module>testing/bench</module>
   </modules>
 

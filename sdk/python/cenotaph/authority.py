@@ -23,7 +23,7 @@ class Subject:
 
 @dataclass(frozen=True)
 class Evidence:
-    """What one store has shown. `level` is "fenced", "counted" or "attested"."""
+    """What one store has shown. `level` is "fenced", "sealed", "counted" or "attested"."""
 
     level: str
     not_checked: bool

@@ -27,6 +27,9 @@ class Verdict:
     expected_generation: int
     undated: bool = False
     """Rows under a lower guard may be the live subject's, and must not be deleted."""
+    stamp: int = 0
+    closed: str = ""
+    """These two go into a record of a Kafka store."""
 
 
 @dataclass(frozen=True)
@@ -91,6 +94,8 @@ class Gate:
                     w["reason"],
                     w["expected_generation"],
                     _undated(w),
+                    answer.get("stamp", 0),
+                    answer.get("closed", ""),
                 )
                 for w in answer["writes"]
             ]

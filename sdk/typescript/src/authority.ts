@@ -28,7 +28,7 @@ export interface StoreProgress {
   rows_removed: number;
   last_error: string | null;
   verified_at: string | null;
-  level: "fenced" | "counted" | "attested";
+  level: "fenced" | "sealed" | "counted" | "attested";
   not_checked: boolean;
   reference: string | null;
 }

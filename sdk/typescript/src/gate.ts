@@ -27,6 +27,15 @@ export interface ReadVerdict extends Subject {
   undated?: boolean;
 }
 
+export interface Answer {
+  writes: Verdict[];
+  reads: ReadVerdict[];
+
+  /** These two go into a record of a Kafka store. */
+  stamp?: number;
+  closed?: string;
+}
+
 type Keep = (writes: readonly Claim[]) => Promise<boolean>;
 
 /** Asks whichever hub answers. No answer may be kept for a later write or read. */
@@ -60,7 +69,7 @@ export class Gate {
     reads: readonly string[] = [],
     undated?: "spared" | "found",
     keep?: Keep,
-  ): Promise<{ writes: Verdict[]; reads: ReadVerdict[] }> {
+  ): Promise<Answer> {
     const body = {
       writes: writes.map(({ subject, generation }) => ({ subject: checked(subject), generation })),
       reads: reads.map(checked),
@@ -69,7 +78,7 @@ export class Gate {
     const response = await this.#send(path, body, keep);
     this.handIn();
     try {
-      const answer = response.json<{ writes: Verdict[]; reads: ReadVerdict[] }>();
+      const answer = response.json<Answer>();
       if (
         answer.writes.length === writes.length &&
         answer.reads.length === reads.length &&

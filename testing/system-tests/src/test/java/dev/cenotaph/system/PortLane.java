@@ -29,6 +29,11 @@ final class PortLane {
         topology, HELD.getLocalPort() + 1, HELD.getLocalPort() + PORTS - SPARE_PORTS);
   }
 
+  /** The first of the ports that no cluster is laid out on. */
+  static int firstSpare() {
+    return HELD.getLocalPort() + PORTS - SPARE_PORTS + 1;
+  }
+
   private static ServerSocket claim() {
     for (int first = FIRST; first < END; first += PORTS) {
       if (first <= KeptFolders.TURN_PORT && KeptFolders.TURN_PORT < first + PORTS) {

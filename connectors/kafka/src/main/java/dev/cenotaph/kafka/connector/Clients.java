@@ -1,0 +1,116 @@
+package dev.cenotaph.kafka.connector;
+
+import com.google.common.base.Throwables;
+import dev.cenotaph.hub.connector.StoreFailure;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the hub's own clients of one cluster, and words their failures. */
+record Clients(Map<String, String> given) {
+  static final Duration PATIENCE = Duration.ofSeconds(4);
+  static final int PROBE_BATCH_BYTES = 4096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
+  private static final int PATIENCE_MS = (int) PATIENCE.toMillis();
+
+  Admin admin() {
+    return Admin.create(with(Map.of("default.api.timeout.ms", PATIENCE_MS)));
+  }
+
+  /** It sees aborted records too, since their bytes are there all the same. */
+  Consumer<ByteBuffer, ByteBuffer> reader(int bytesPerPartition) {
+    return new KafkaConsumer<>(
+        with(
+            Map.of(
+                "isolation.level",
+                "read_uncommitted",
+                "auto.offset.reset",
+                "none",
+                "allow.auto.create.topics",
+                false,
+                "default.api.timeout.ms",
+                PATIENCE_MS,
+                "fetch.max.wait.ms",
+                100,
+                "fetch.max.bytes",
+                8 << 20,
+                "max.partition.fetch.bytes",
+                bytesPerPartition,
+                "receive.buffer.bytes",
+                -1,
+                "max.poll.records",
+                10_000)),
+        new ByteBufferDeserializer(),
+        new ByteBufferDeserializer());
+  }
+
+  /** It sends nothing before a flush, so that one partition's records share one batch. */
+  Producer<byte[], byte[]> prober() {
+    int lingerMs = (int) Duration.ofHours(1).toMillis();
+    return new KafkaProducer<>(
+        with(
+            Map.of(
+                "enable.idempotence",
+                false,
+                "acks",
+                "1",
+                "retries",
+                0,
+                "batch.size",
+                PROBE_BATCH_BYTES,
+                "linger.ms",
+                lingerMs,
+                "delivery.timeout.ms",
+                lingerMs + PATIENCE_MS,
+                "max.block.ms",
+                PATIENCE_MS)),
+        new ByteArraySerializer(),
+        new ByteArraySerializer());
+  }
+
+  private Map<String, Object> with(Map<String, Object> own) {
+    Map<String, Object> all = new HashMap<>(given);
+    all.put("request.timeout.ms", PATIENCE_MS / 2);
+    all.put("socket.connection.setup.timeout.ms", PATIENCE_MS / 2);
+    all.put("enable.metrics.push", false);
+    all.put("metric.reporters", "");
+    all.putAll(own);
+    return all;
+  }
+
+  static <T> T await(Future<T> answer, String doing) throws StoreFailure, InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw failure(doing, e);
+    }
+  }
+
+  /** Only the broker's own refusals are quoted. Any other message could hold a secret. */
+  static StoreFailure failure(String doing, Throwable failure) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof TimeoutException) {
+        return new StoreFailure("Kafka did not answer when the hub tried to " + doing, true);
+      } else if (cause instanceof ApiException) {
+        return new StoreFailure("the hub cannot " + doing + ": " + cause.getMessage());
+      }
+    }
+    LOG.warn("Cannot {}: {}", doing, Throwables.getRootCause(failure).toString());
+    return new StoreFailure("the hub cannot " + doing + "; see its log");
+  }
+}

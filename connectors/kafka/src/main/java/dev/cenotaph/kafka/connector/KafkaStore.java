@@ -1,0 +1,101 @@
+package dev.cenotaph.kafka.connector;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.cenotaph.hub.connector.BackgroundStore;
+import dev.cenotaph.hub.connector.FencePoint;
+import dev.cenotaph.hub.connector.Job;
+import dev.cenotaph.hub.connector.Post;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.StoreLevel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+
+/** Some topics of one Kafka cluster. */
+final class KafkaStore implements BackgroundStore {
+  static final Duration LOOK = Duration.ofSeconds(1);
+
+  private static final String PROVED =
+      "The topics' oldest records were all sent after a hub had seen each partition's leader refuse"
+          + " every stamp from before the erasure, and the hub read the header of every record that"
+          + " remained. This assumes that no leader's clock has since gone back by two fifths of the"
+          + " topics' time limit. Records that have left stay in the brokers' files until their"
+          + " segment is deleted. Mirrors and consumers' own state are not covered.";
+
+  private final KafkaSettings settings;
+  private final StoreLevel level;
+  private final Clients clients;
+  private final Prober prober;
+
+  KafkaStore(KafkaSettings settings, StoreLevel level) {
+    this.settings = settings;
+    this.level = level;
+    clients = new Clients(settings.client());
+    prober =
+        new Prober(
+            (topics, stamps) -> Probe.refusals(clients, topics.partitions().keySet(), stamps));
+  }
+
+  @Override
+  public void check() throws StoreFailure {
+    try (Admin admin = clients.admin()) {
+      Topics topics = Topics.describe(admin, settings.topics());
+      if (!topics.faults().isEmpty()) {
+        throw new StoreFailure(
+            topics.faults().stream()
+                .map(fault -> fault.name() + ". " + fault.detail())
+                .collect(joining(" ")));
+      }
+      Probe.refusals(clients, topics.partitions().keySet(), List.of());
+    } catch (KafkaException | InterruptedException e) {
+      throw Clients.failure("connect to Kafka", e);
+    }
+  }
+
+  @Override
+  public String evidence() {
+    return level == StoreLevel.FENCED
+        ? PROVED + " The store's owner has declared that every consumer polls through the gate."
+        : PROVED + " Consumers may have read the records until they left.";
+  }
+
+  @Override
+  public List<String> covered() {
+    return settings.topics();
+  }
+
+  @Override
+  public Optional<FencePoint> closed() {
+    return prober.closed();
+  }
+
+  /** A tenant that is being replaced may still be watching the same store. */
+  @Override
+  public void watch(Post post) throws StoreFailure, InterruptedException {
+    try (Admin admin = clients.admin()) {
+      while (true) {
+        Topics topics = Topics.describe(admin, settings.topics());
+        synchronized (prober) {
+          prober.step(topics, post.stamps());
+        }
+        post.rest(LOOK);
+      }
+    } catch (KafkaException e) {
+      throw Clients.failure("connect to Kafka", e);
+    }
+  }
+
+  @Override
+  public void clean(Job job) throws StoreFailure, InterruptedException {
+    try (Admin admin = clients.admin();
+        var headers = clients.reader(Cleaner.BYTES_PER_FETCH);
+        var edges = clients.reader(Edges.BYTES_PER_FETCH)) {
+      new Cleaner(settings, job, prober, admin, headers, new Edges(edges)).run();
+    } catch (KafkaException e) {
+      throw Clients.failure("read the topics", e);
+    }
+  }
+}

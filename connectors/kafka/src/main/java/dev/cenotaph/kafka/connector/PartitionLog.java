@@ -1,0 +1,129 @@
+package dev.cenotaph.kafka.connector;
+
+import dev.cenotaph.hub.connector.FencePoint;
+import dev.cenotaph.hub.connector.Fences;
+import dev.cenotaph.hub.connector.Job.Owner;
+import dev.cenotaph.kafka.Label;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Uuid;
+
+/** What the hub has read of one partition, since it last began at the first offset. */
+final class PartitionLog {
+  /** Past this, the partition as a whole is in doubt until its dead records have left. */
+  static final int MOST_OWNERS = 10_000;
+
+  private static final long NONE = -1;
+
+  private record Dead(long records, long lastOffset) {}
+
+  final Uuid topicId;
+
+  /** Whether the partition was seen to go back, so that it may hold what had left. */
+  final boolean rewound;
+
+  private final Map<Owner, Dead> dead = new HashMap<>();
+
+  /** No record from here on may be dead by these. */
+  private Fences strictest;
+
+  private FencePoint clean = FencePoint.START;
+  private String lastClosed = "";
+  private long first;
+  private long lastRecord = NONE;
+  private long lastUnlabelled = NONE;
+  private long lastUnlisted = NONE;
+  private long oldestReadAt = NONE;
+
+  /** {@code confirmed} has the erasures of which no record at all should be left. */
+  PartitionLog(Uuid topicId, long first, Fences confirmed, boolean rewound) {
+    this.topicId = topicId;
+    this.first = first;
+    this.rewound = rewound;
+    strictest = confirmed;
+  }
+
+  /** {@code fences} gives those that a header's text names, if they are of this history. */
+  void read(ConsumerRecord<?, ?> record, Function<String, Optional<Fences>> fences) {
+    long offset = record.offset();
+    Label label = Label.of(record.headers());
+    lastRecord = offset;
+    if (label == null) {
+      if (record.headers().lastHeader(Label.PROBE_HEADER) == null) {
+        lastUnlabelled = offset;
+      }
+      return;
+    }
+    if (!label.closed().equals(lastClosed)) {
+      lastClosed = label.closed();
+      fences.apply(lastClosed).ifPresent(this::expectNoneDeadBy);
+    }
+    if (strictest.of(label.subject(), label.generation()) != Fences.Fate.LIVE) {
+      Owner owner = new Owner(label.subject(), label.generation());
+      if (dead.size() < MOST_OWNERS || dead.containsKey(owner)) {
+        dead.merge(owner, new Dead(1, offset), (was, one) -> new Dead(was.records + 1, offset));
+      } else {
+        lastUnlisted = offset;
+      }
+    }
+  }
+
+  private void expectNoneDeadBy(Fences fences) {
+    if (fences.point().position() > strictest.point().position()) {
+      strictest = fences;
+    }
+  }
+
+  long first() {
+    return first;
+  }
+
+  void startsAt(long offset) {
+    first = offset;
+    dead.values().removeIf(records -> records.lastOffset < offset);
+  }
+
+  /** Every record that these fences make dead has left, other than those that were found. */
+  void isCleanThrough(Fences fences) {
+    expectNoneDeadBy(fences);
+    if (fences.point().position() > clean.position()) {
+      clean = fences.point();
+    }
+  }
+
+  FencePoint clean() {
+    return clean;
+  }
+
+  /** Whether a record that has been read is still there. */
+  boolean holdsRecords() {
+    return lastRecord >= first;
+  }
+
+  boolean hasUnreadOldest() {
+    return holdsRecords() && oldestReadAt != first;
+  }
+
+  void oldestWasRead() {
+    oldestReadAt = first;
+  }
+
+  boolean holdsUnlabelled() {
+    return lastUnlabelled >= first;
+  }
+
+  long lastUnlabelled() {
+    return lastUnlabelled;
+  }
+
+  boolean holdsUnlisted() {
+    return lastUnlisted >= first;
+  }
+
+  void addFoundTo(Map<Owner, Long> found) {
+    dead.forEach((owner, records) -> found.merge(owner, records.records, Long::sum));
+  }
+}

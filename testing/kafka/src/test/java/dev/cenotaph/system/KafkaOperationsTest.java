@@ -1,0 +1,193 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.KafkaStage.AGE;
+import static dev.cenotaph.system.KafkaStage.GROUP;
+import static dev.cenotaph.system.KafkaStage.LIMIT;
+import static dev.cenotaph.system.KafkaStage.job;
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.kafka.KafkaGate;
+import dev.cenotaph.kafka.Outcome;
+import dev.cenotaph.launcher.HubFiles;
+import dev.cenotaph.protocol.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** What operators do to the topics and to the cluster. */
+class KafkaOperationsTest extends KafkaFixture {
+  @Test
+  void aTopicThatCannotBeCoveredIsRefusedByNameAndLeavesNoFile() throws Exception {
+    stage.createTopic("keyed", 1, "cleanup.policy", "compact");
+    stage.createTopic("endless", 1, "retention.ms", "-1");
+    stage.createTopic("appended", 1, "message.timestamp.type", "LogAppendTime");
+    stage.createTopic("patient", 1, LIMIT, Long.toString(Long.MAX_VALUE));
+    Map<String, Object> none = Map.of();
+    var topics =
+        Map.of("keyed", none, "endless", none, "appended", none, "patient", none, "absent", none);
+    var client = Map.of("bootstrap.servers", stage.brokers.addresses());
+
+    assertThat(refusal(Map.of("client", client, "topics", topics)))
+        .contains(
+            "keyed is compacted",
+            "endless keeps records for ever",
+            "appended ignores producers' timestamps",
+            "patient has no usable limit",
+            "absent does not exist");
+    assertThat(refusal(Map.of("client", client, "topics", Map.of("keyed", Map.of("trim", 1)))))
+        .contains("settings are invalid", "trim");
+    assertThat(refusal(Map.of("client", Map.of("bootstrap.servers", "no port"), "topics", topics)))
+        .contains("cannot connect to Kafka");
+    assertThat(stage.add(REFUSED, "keyed", "counted")).contains("no connector for a counted kafka");
+    assertThat(HubFiles.first(cluster.layout, "odd")).doesNotExist();
+    cluster
+        .look("/v1/stores")
+        .items()
+        .forEach(store -> assertThat(store.get("name").asText()).isNotIn("odd", "keyed"));
+    assertThat(stage.raw("patient")).isEmpty();
+  }
+
+  private String refusal(Object settings) throws Exception {
+    return stage.add(REFUSED, "odd", "fenced", Json.MAPPER.valueToTree(settings));
+  }
+
+  @Test
+  void aLimitThatIsTurnedOffStopsErasuresAndALateJobTakesItsConfirmationBack() throws Exception {
+    KafkaGate gate = stage.join("lax", 1, GROUP);
+    try (var producer = stage.producer(Map.of())) {
+      var late = List.of(job("lax", "ann", 1, "stalled ann"));
+      var stalled = inBackground(() -> gate.send(producer, late).await());
+      producer.judged.await();
+      String ann = cluster.erase("ann");
+      cluster.awaitComplete(ann);
+
+      stage.configure("lax", "message.timestamp.type", "LogAppendTime");
+      String bo = cluster.erase("bo");
+      stage.awaitPending(bo, "lax", "last_error", "lax ignores producers' timestamps");
+      assertThat(cluster.erasure(ann).get("state").asText()).isEqualTo("complete");
+      producer.resume.countDown();
+      assertThat(stalled.get().get(0)).isInstanceOf(Outcome.Sent.class);
+      stage.awaitPending(ann, "lax", "last_error", "lax ignores producers' timestamps");
+
+      stage.configure("lax", "message.timestamp.type", "CreateTime");
+      stage.awaitClosed("lax", bo);
+      stage.assertStaysPending(ann, "lax");
+      assertThat(stage.work("lax")).isEmpty();
+      cluster.awaitComplete(ann);
+      cluster.awaitComplete(bo);
+    }
+  }
+
+  @Test
+  void aTopicIsFollowedWhenItIsWidenedAndWhenItIsMadeAgain() throws Exception {
+    KafkaGate gate = stage.join("wide", 1, GROUP);
+    stage.brokers.admin.createPartitions(Map.of("wide", NewPartitions.increaseTo(2))).all().get();
+    try (var producer = stage.producer(Map.of())) {
+      var record = new ProducerRecord<>("wide", 1, "cy", "cy");
+      gate.send(producer, List.of(new KafkaGate.Outgoing<>("cy", 1, record))).await();
+    }
+    String cy = cluster.erase("cy");
+    stage.awaitClosed("wide", cy);
+    stage.assertStaysPending(cy, "wide");
+
+    stage.brokers.admin.deleteTopics(List.of("wide")).all().get();
+    stage.awaitPending(cy, "wide", "last_error", "wide does not exist");
+    stage.createTopic("wide", 1);
+    cluster.awaitComplete(cy);
+    stage.send("wide", 1, "di");
+    String di = cluster.erase("di");
+    stage.awaitClosed("wide", di);
+    stage.assertStaysPending(di, "wide");
+    assertThat(stage.work("wide")).isEmpty();
+    cluster.awaitComplete(di);
+  }
+
+  @Test
+  void aPausedStoreTrimsNothingAndOtherGroupsAreWaitedFor() throws Exception {
+    String id = cluster.erase("early");
+    stage.createTopic("shared", 1);
+    stage.add(0, "shared", "fenced", GROUP, "idle");
+    stage.send("shared", 1, "ed");
+    assertThat(stage.work("shared")).containsExactly("ed");
+    stage.awaitClosed("shared", id);
+    assertThat(stage.raw("shared")).containsExactly("ed");
+
+    stage.command(0, "store", "pause", "shared");
+    var settings =
+        Map.of(
+            "client", Map.of("bootstrap.servers", stage.brokers.addresses()),
+            "topics", Map.of("shared", Map.of("trim_after", List.of(GROUP))));
+    HubFiles.write(cluster.layout, "shared", settings);
+    String ed = cluster.erase("ed");
+    Thread.sleep(AGE.toMillis());
+    assertThat(stage.raw("shared")).containsExactly("ed");
+    stage.command(0, "store", "resume", "shared");
+    cluster.awaitComplete(ed);
+    assertThat(stage.raw("shared")).isEmpty();
+  }
+
+  @Test
+  void proceduresInSequenceLoseNoLiveJobAndShowNoErasedOne() throws Exception {
+    stage.join("daily", 2, GROUP);
+    List<String> members = List.of("authority-0", "authority-1", "authority-2");
+    String backup =
+        Json.MAPPER
+            .readTree(stage.command(0, "backup", "authority-1", "--json"))
+            .get("path")
+            .asText();
+    List<Procedure> procedures =
+        List.of(
+            () -> {
+              cluster.node("hub-0").kill();
+              cluster.restart("hub-0");
+              cluster.processes.stop("hub-1");
+              cluster.restart("hub-1");
+            },
+            () -> {
+              cluster.processes.killAll();
+              cluster.processes.up();
+            },
+            () -> rebuild(members, "restore", "authority-0", "--from", backup, "--yes"),
+            () -> rebuild(members.subList(1, 3), "recover", "authority-0", "--yes"));
+    List<String> erasures = new ArrayList<>();
+    for (Procedure procedure : procedures) {
+      String gone = "gone-" + erasures.size();
+      String kept = "kept-" + erasures.size();
+      stage.send("daily", 1, gone, kept);
+      erasures.add(cluster.erase(gone));
+      procedure.run();
+
+      assertThat(stage.send("daily", 1, gone)).containsExactly(new Outcome.Refused("erased", 2));
+      stage.assertStaysPending(erasures.get(erasures.size() - 1), "daily");
+      assertThat(stage.work("daily")).containsExactly(kept);
+      erasures.forEach(cluster::awaitComplete);
+      assertThat(stage.raw("daily")).isEmpty();
+    }
+    cluster.operate("POST", "/v1/subjects/gone-0/reopen", Map.of()).expect(200);
+    stage.send("daily", 3, "gone-0");
+    assertThat(stage.work("daily")).containsExactly("gone-0");
+    soon()
+        .untilAsserted(() -> assertThat(cluster.look("/v1/alerts").body()).doesNotContain("daily"));
+  }
+
+  private interface Procedure {
+    void run() throws Exception;
+  }
+
+  private void rebuild(List<String> lost, String... command) throws Exception {
+    cluster.node("authority-0").kill();
+    for (String node : lost) {
+      cluster.wipe(node);
+    }
+    for (String node : List.of("authority-1", "authority-2")) {
+      cluster.node(node).start();
+      soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() != 0);
+    }
+    stage.command(0, command);
+    stage.command(0, "hold", "confirm", "--yes");
+  }
+}
