@@ -204,7 +204,7 @@ def _hand(
     headers.append((_HEADER, f"{record.generation} {verdict.closed} {record.subject}"))
     while True:
         try:
-            return producer.produce(
+            producer.produce(
                 record.topic,
                 record.value,
                 record.key,
@@ -213,6 +213,7 @@ def _hand(
                 timestamp=verdict.stamp,
                 headers=headers,
             )
+            return None
         except BufferError:
             producer.poll(0.1)
         except KafkaException as error:
