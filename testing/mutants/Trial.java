@@ -13,6 +13,7 @@ import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
@@ -43,7 +44,7 @@ final class Trial {
       Pattern.compile(
           "ForkJoinPool.commonPool.*|process reaper.*|CompletableFutureDelayScheduler"
               + "|Cleaner-\\d+|grpc-(default|shared|timer).*|globalEventExecutor.*|PostgreSQL-JDBC.*"
-              + "|HttpClient-.*|spare|timers|(accept|frames|grpc|log|pulse)-\\d+-\\d+");
+              + "|HttpClient-.*|timers|(accept|frames|grpc|log|pulse)-\\d+-\\d+");
 
   /** Each check may leave such a pool behind, and its classes with it. */
   private static final int MOST_CHECKS = 25;
@@ -116,10 +117,17 @@ final class Trial {
     return broken.find() ? "broke " + broken.group(1) + " " + broken.group(2) : "unfinished";
   }
 
+  /** A pool's thread that waits for a task, and ends if none comes, counts too. */
+  private static boolean isIdle(Thread thread) {
+    String stack = Arrays.toString(thread.getStackTrace());
+    return IDLE_THREADS.matcher(thread.getName()).matches()
+        || (stack.contains("SynchronousQueue.poll") && stack.contains("ThreadPoolExecutor.getTask"));
+  }
+
   /** Whatever a check leaves running could fail or halt a later one. */
   private static boolean leftNothingRunning(Set<Thread> before) throws InterruptedException {
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
-      if (!before.contains(thread) && !IDLE_THREADS.matcher(thread.getName()).matches()) {
+      if (!before.contains(thread) && !isIdle(thread)) {
         thread.join(200);
         if (thread.isAlive()) {
           System.err.println("The check left a thread running: " + thread.getName());

@@ -2,7 +2,9 @@ package dev.cenotaph.core;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -14,26 +16,21 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks in order, on a thread that it borrows from the process's pool and gives its own name.
- * The pool has no limit, so a task that hangs holds up only those behind it. Thread-safe.
+ * Runs tasks in order, on a thread that it borrows from the process's pool for its name. The pool
+ * has no limit, so a task that hangs holds up only those behind it. Thread-safe.
  *
  * <p>A few may keep their threads while they wait for more. In a process with few loops, each busy
  * one thus has a thread of its own, and in one with thousands they take turns.
  */
 final class BorrowedThread implements Executor {
-  private static final String SPARE = "spare";
+
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Semaphore MAY_WAIT = new Semaphore(24);
-  private static final Executor POOL =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          IDLE_NANOS,
-          TimeUnit.NANOSECONDS,
-          new SynchronousQueue<>(),
-          new ThreadFactoryBuilder().setNameFormat(SPARE).setDaemon(true).build());
 
-  private final String name;
+  /** A thread keeps its name for life, since profiles and priorities go by that. */
+  private static final Map<String, Executor> POOLS = new ConcurrentHashMap<>();
+
+  private final Executor pool;
   private final Lock lock = new ReentrantLock();
   private final Condition arrived = lock.newCondition();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -42,7 +39,17 @@ final class BorrowedThread implements Executor {
   private volatile @Nullable Thread thread;
 
   BorrowedThread(String name) {
-    this.name = name;
+    pool = POOLS.computeIfAbsent(name, BorrowedThread::newPool);
+  }
+
+  private static Executor newPool(String name) {
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        IDLE_NANOS,
+        TimeUnit.NANOSECONDS,
+        new SynchronousQueue<>(),
+        new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build());
   }
 
   /** The thread that it has at the moment, if any. */
@@ -75,17 +82,14 @@ final class BorrowedThread implements Executor {
     } finally {
       lock.unlock();
     }
-    POOL.execute(this::work);
+    pool.execute(this::work);
   }
 
   private void work() {
-    Thread self = Thread.currentThread();
-    self.setName(name);
-    thread = self;
+    thread = Thread.currentThread();
     for (Runnable task = next(); task != null; task = next()) {
       task.run();
     }
-    self.setName(SPARE);
   }
 
   /** Null means that the thread has been given back. */

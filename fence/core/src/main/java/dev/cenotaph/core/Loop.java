@@ -14,6 +14,14 @@ public interface Loop extends Executor {
   void schedule(Duration delay, Runnable task);
 
   /**
+   * For periodic work: runs the task once, within the period. A loop may choose the moment so that
+   * the work of many copies wakes its thread once, and their messages leave together.
+   */
+  default void onNextBeat(Duration period, Runnable task) {
+    schedule(period, task);
+  }
+
+  /**
    * Throws {@link IllegalStateException} unless the caller is running on this loop. State that has
    * no lock because it belongs to one loop calls this once for each task or batch. It is always on,
    * and costs one comparison. A test's loop that stands in for several need not check.

@@ -23,6 +23,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
       new ScheduledThreadPoolExecutor(
           1, new ThreadFactoryBuilder().setNameFormat("timers").setDaemon(true).build());
 
+  /** Processes on one machine have the same clock, and should not all wake together. */
+  private static final long FIRST_BEAT_NANOS = System.nanoTime();
+
   private final Executor executor;
   private final ScheduledExecutorService alarms;
   private final boolean ownsThread;
@@ -81,6 +84,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (RejectedExecutionException justClosed) {
       // As in execute.
     }
+  }
+
+  @Override
+  public void onNextBeat(Duration period, Runnable task) {
+    schedule(period.minusNanos(Math.floorMod(nanos() - FIRST_BEAT_NANOS, period.toNanos())), task);
   }
 
   private void ring(Object key) {

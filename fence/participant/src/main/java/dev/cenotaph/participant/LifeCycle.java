@@ -41,6 +41,11 @@ import org.slf4j.LoggerFactory;
 final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private static final Logger LOG = LoggerFactory.getLogger(LifeCycle.class);
   private static final Duration TICK = Duration.ofMillis(50);
+
+  /** A copy on a crowded node rests once it has had nothing to do for this long. */
+  private static final long RESTS_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final Duration RESTING_TICK = Duration.ofMillis(500);
   private static final Duration WHILE_KEPT_OUT = Duration.ofSeconds(1);
 
   /**
@@ -66,6 +71,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private long incarnation;
   private Standing standing = Standing.CURRENT;
   private boolean opened;
+  private long busyAt;
   private volatile Condition condition = Condition.STARTING;
   private volatile Status status = new Status(Condition.STARTING, 0, 0, 0, 0);
 
@@ -341,8 +347,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   private void tick() {
-    parts.loop.schedule(TICK, this::tick);
-    parts.barrier.tick();
+    boolean resting = mayRest();
+    parts.loop.onNextBeat(resting ? RESTING_TICK : TICK, this::tick);
+    parts.barrier.tick(resting);
     parts.divergence.tick();
     advance();
     parts.gate.expireTimedOut();
@@ -351,6 +358,14 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     }
     work.tick(condition == Condition.SERVING, parts.barrier.directives());
     publish();
+  }
+
+  /** Requests, notices and answers are handled as they come. Only ticks and heartbeats thin out. */
+  private boolean mayRest() {
+    if (condition != Condition.SERVING || status.backlog() > 0 || !parts.barrier.isIdle()) {
+      busyAt = parts.loop.nanos();
+    }
+    return parts.loop.nanos() - busyAt >= RESTS_AFTER_NANOS && parts.crowded.getAsBoolean();
   }
 
   private void advance() {
@@ -422,7 +437,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   @Override
   public int sending() {
-    return parts.gate.roundStarting() + parts.relay.roundStarting();
+    int callers = parts.gate.roundStarting() + parts.relay.roundStarting();
+    busyAt = callers > 0 ? parts.loop.nanos() : busyAt;
+    return callers;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
@@ -30,17 +31,23 @@ public final class LiveNode implements AutoCloseable {
   public record Setting(
       NodeConfig config, Grants grants, IntSupplier level, MeterRegistry metrics) {}
 
+  /** With more copies, their idle work would be a large share of a core. */
+  private static final int FEW_COPIES = 16;
+
   private final Setting setting;
   private final LiveSpool spool;
   private final ThreadLoop loop;
   private final ThreadLoop saver = new ThreadLoop("witness");
   private final GrpcAuthorityLink link;
   private final Witness witness;
+  private final OrderMemory orders;
+  private final Disk spoolDisk;
+  private final ThreadLoop memorySaver = new ThreadLoop("shard-memory");
   private final FetchTurn fetches = new FetchTurn();
 
   // Guarded by this. The fence log is open while any copy runs.
   private @Nullable FenceLog fences;
-  private int views;
+  private volatile int views;
 
   /** The spool stays the caller's to close. */
   public LiveNode(Setting setting, LiveSpool spool, Path spoolFolder) {
@@ -50,17 +57,23 @@ public final class LiveNode implements AutoCloseable {
     loop = ThreadLoop.sharing(thread.executor());
     link = new GrpcAuthorityLink(setting.config, thread, setting.metrics);
     link.keepCurrent(setting.grants);
+    spoolDisk = new FolderDisk(spoolFolder);
+    orders = new OrderMemory(loop, LiveSpool.home(setting.config), spoolDisk, memorySaver);
     witness =
         new Witness(
             new Worker(saver, loop),
-            new FolderDisk(spoolFolder),
+            spoolDisk,
             link,
             () -> setting.level.getAsInt() >= Levels.OF_0_6);
   }
 
   /** Starts an incarnation of one of the node's copies, which all name the same fence folder. */
   public LiveParticipant start(Identity copy, LiveParticipant.Store store) {
-    var parts = new NodeParts(witness, viewFences(store.fenceFolder()), fetches);
+    // Up to 0.5.0 each copy kept the orders in a file of its own.
+    orders.heard(OrderMemory.KIND.load(spoolDisk, copy));
+    FenceLog view = viewFences(store.fenceFolder());
+    var parts =
+        new NodeParts(witness, view, fetches, orders, memorySaver, () -> views > FEW_COPIES);
     var live = new LiveParticipant(setting.config, copy, store, setting.metrics, spool, parts);
     live.keepCurrent(setting.grants);
     return live;
@@ -70,13 +83,14 @@ public final class LiveNode implements AutoCloseable {
     if (fences == null) {
       fences = new FenceLog(new FolderDisk(folder), setting.config.cluster().id());
     }
-    views++;
+    views = views + 1;
     AtomicBoolean open = new AtomicBoolean(true);
     return fences.view(() -> closeView(open));
   }
 
   private synchronized void closeView(AtomicBoolean open) {
-    if (open.getAndSet(false) && --views == 0 && fences != null) {
+    views = open.getAndSet(false) ? views - 1 : views;
+    if (views == 0 && fences != null) {
       fences.close();
       fences = null;
     }
@@ -87,5 +101,6 @@ public final class LiveNode implements AutoCloseable {
     loop.close();
     link.close();
     saver.close();
+    memorySaver.close();
   }
 }

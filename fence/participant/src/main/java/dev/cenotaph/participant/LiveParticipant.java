@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class LiveParticipant implements AutoCloseable {
   private static final long LAST_REPORT_MS = 2000;
   private static final Duration DELAY_SAMPLE_GAP = Duration.ofMillis(250);
+  private static final Duration CROWDED_SAMPLE_GAP = Duration.ofSeconds(5);
 
   /**
    * What a store brings.
@@ -66,6 +68,7 @@ public final class LiveParticipant implements AutoCloseable {
   private final List<Meter> gauges = new ArrayList<>();
   private final NetworkThread gateThread;
   private final MeterRegistry metrics;
+  private final BooleanSupplier crowded;
   private final GrpcAuthorityLink link;
   private final Participant participant;
 
@@ -118,6 +121,7 @@ public final class LiveParticipant implements AutoCloseable {
       @Nullable SpoolShipper sharedSpool,
       @Nullable NodeParts node) {
     this.metrics = metrics;
+    crowded = node == null ? () -> false : node.crowded();
     gateThread = NetworkThread.shared(identity.shard());
     link = new GrpcAuthorityLink(config, gateThread, metrics);
     Environment env =
@@ -202,10 +206,11 @@ public final class LiveParticipant implements AutoCloseable {
   }
 
   /** A timer runs late by as much as a pause, a long task or a busy machine delays a round. */
-  private static void keepTimingDelay(Loop loop, Timer delays) {
-    long dueAt = loop.nanos() + DELAY_SAMPLE_GAP.toNanos();
+  private void keepTimingDelay(Loop loop, Timer delays) {
+    Duration gap = crowded.getAsBoolean() ? CROWDED_SAMPLE_GAP : DELAY_SAMPLE_GAP;
+    long dueAt = loop.nanos() + gap.toNanos();
     loop.schedule(
-        DELAY_SAMPLE_GAP,
+        gap,
         () -> {
           delays.record(loop.nanos() - dueAt, TimeUnit.NANOSECONDS);
           keepTimingDelay(loop, delays);

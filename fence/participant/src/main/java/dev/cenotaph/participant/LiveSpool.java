@@ -172,12 +172,16 @@ public final class LiveSpool implements AutoCloseable {
     spool.close();
   }
 
-  private static Spool open(NodeConfig config, Path folder) {
+  /** The copy whose shard has the node's number. The node need not hold it. */
+  static Identity home(NodeConfig config) {
     NodeSpec self = config.self();
     StoreSpec store = config.cluster().store(requireNonNull(self.store(), "Not a store node"));
+    return new Identity(config.cluster().id(), store, self.shard(), self.identity());
+  }
+
+  private static Spool open(NodeConfig config, Path folder) {
     // The spool uses only the names of the node and its store, which all its copies share.
-    Identity any = new Identity(config.cluster().id(), store, self.shard(), self.identity());
-    return new Spool(new FolderDisk(folder), any, System::currentTimeMillis);
+    return new Spool(new FolderDisk(folder), home(config), System::currentTimeMillis);
   }
 
   private static RefusalBatch batchOf(NodeAction action) {

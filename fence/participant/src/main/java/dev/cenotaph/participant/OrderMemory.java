@@ -1,25 +1,36 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.KnownDisk;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
- * The last pause, limit and lease that a copy has heard of, its store's disks, and a hub's stores,
+ * The last pause, limit and lease that a node has heard of, its store's disks, and a hub's stores,
  * for a recovery of the authority.
  */
-final class OrderMemory {
+public final class OrderMemory {
   static final Remembered.Kind<Directives> KIND =
       new Remembered.Kind<>("orders", 1, Directives.parser());
 
   private final Remembered<Directives> orders;
 
-  /** Reads the disk. */
+  private final Executor handOver;
+
+  /** For a node with one copy, which calls on the same loop. It reads the disk. */
   OrderMemory(Loop loop, Identity identity, Environment env) {
-    orders = new Remembered<>(KIND, loop, identity, env);
+    orders = new Remembered<>(KIND, loop, identity, env.spoolDisk(), env.loops());
+    handOver = Runnable::run;
+  }
+
+  /** For copies on any loops. Its file is that of the copy at home, whether or not there is one. */
+  OrderMemory(Loop loop, Identity home, Disk spool, Loop saver) {
+    orders = new Remembered<>(KIND, loop, home, spool, name -> saver);
+    handOver = loop;
   }
 
   /** Any thread may call. */
@@ -27,8 +38,13 @@ final class OrderMemory {
     return orders.get();
   }
 
-  /** Gate loop only. */
   void heard(Directives now) {
+    if (now.getVersion() > known().getVersion()) {
+      handOver.execute(() -> take(now));
+    }
+  }
+
+  private void take(Directives now) {
     Directives old = orders.get();
     if (now.getVersion() > old.getVersion()) {
       // An authority on old disks must not make the copy forget any.

@@ -219,6 +219,11 @@ public final class Participant implements FenceSource {
     };
   }
 
+  /** See {@link NodeParts#crowded}. */
+  public boolean crowded() {
+    return parts.crowded.getAsBoolean();
+  }
+
   public Condition condition() {
     return life.condition();
   }

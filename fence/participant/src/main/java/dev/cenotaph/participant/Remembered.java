@@ -8,6 +8,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.participant.calls.Worker;
 import java.time.Duration;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,18 +44,20 @@ final class Remembered<M extends Message> {
   private final Kind<M> kind;
   private final Loop loop;
   private final Identity identity;
-  private final Environment env;
+  private final Disk spool;
+  private final Function<String, Loop> loops;
   private @Nullable Worker saver;
   private boolean saving;
   private volatile M value;
 
   /** Reads the disk. */
-  Remembered(Kind<M> kind, Loop loop, Identity identity, Environment env) {
+  Remembered(Kind<M> kind, Loop loop, Identity identity, Disk spool, Function<String, Loop> loops) {
     this.kind = kind;
     this.loop = loop;
     this.identity = identity;
-    this.env = env;
-    value = kind.load(env.spoolDisk(), identity);
+    this.spool = spool;
+    this.loops = loops;
+    value = kind.load(spool, identity);
   }
 
   /** Any thread may call. */
@@ -72,16 +75,19 @@ final class Remembered<M extends Message> {
 
   private void save() {
     if (saver == null) {
-      saver = new Worker(env.loops().apply("shard-memory"), loop);
+      saver = new Worker(loops.apply("shard-memory"), loop);
     }
     saving = true;
-    M saved = value;
-    byte[] bytes = saved.toByteArray();
-    saver.run(
-        () ->
-            env.spoolDisk()
-                .replace(kind.name(identity), RecordFile.ofOne(kind.format(), kind.version, bytes)),
+    saver.call(
         () -> {
+          // The saver may be shared, and the value may have changed while this waited for it.
+          M saved = value;
+          spool.replace(
+              kind.name(identity),
+              RecordFile.ofOne(kind.format(), kind.version, saved.toByteArray()));
+          return saved;
+        },
+        saved -> {
           saving = false;
           if (!saved.equals(value)) {
             save();

@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.v1.ShardState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * What a copy can tell a recovery of the authority about its shard: the newest state, and for each
@@ -24,7 +25,9 @@ final class ShardMemory {
 
   /** Reads the disk. */
   ShardMemory(Loop loop, Identity identity, Environment env) {
-    states = new Remembered<>(KIND, loop, identity, env);
+    NodeParts node = env.node();
+    Function<String, Loop> savers = node == null ? env.loops() : name -> node.saver();
+    states = new Remembered<>(KIND, loop, identity, env.spoolDisk(), savers);
   }
 
   /** Newest first. Any thread may call. */

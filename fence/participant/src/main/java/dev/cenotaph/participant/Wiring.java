@@ -27,6 +27,7 @@ import dev.cenotaph.participant.saga.SweepCounts;
 import dev.cenotaph.participant.saga.SweepPass;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class Wiring {
   final Barrier barrier;
   final ShardView shard;
   final OrderMemory orders;
+  final BooleanSupplier crowded;
   final Relay relay;
   final Witness witness;
   final Witness.Seat seat;
@@ -85,7 +87,8 @@ final class Wiring {
     barrier = new Barrier(loop, link, fences, fetches, pacer, lease, node);
     logMarks = new LogMarks(loop, barrier);
     shard = new ShardView(identity, env, this);
-    orders = new OrderMemory(loop, identity, env);
+    orders = ofNode == null ? new OrderMemory(loop, identity, env) : ofNode.orders();
+    crowded = ofNode == null ? () -> false : ofNode.crowded();
     relay = new Relay(barrier, fences, env.metrics());
     MirroredEngine mirrored = storage.engine().asMirrored().orElse(null);
     if (mirrored != null) {

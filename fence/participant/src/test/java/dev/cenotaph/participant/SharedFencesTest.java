@@ -43,6 +43,7 @@ class SharedFencesTest {
     var marks = new FolderDisk(folder.resolve("marks"));
     var witness =
         new Witness(new Worker(loop, loop), marks, new ScriptedAuthority(original), () -> true);
+    var orders = new OrderMemory(loop, new Identity("test", store, 0), marks, loop);
     for (int shard = 0; shard < COPIES; shard++) {
       var link = new ScriptedAuthority(original);
       var env =
@@ -55,7 +56,7 @@ class SharedFencesTest {
               new Random(shard),
               new SimpleMeterRegistry(),
               null,
-              new NodeParts(witness, fences.view(() -> {}), fetches));
+              new NodeParts(witness, fences.view(() -> {}), fetches, orders, loop, () -> true));
       NoRows none = new NoRows();
       var copy = new Identity("test", store, shard, "ledger-0");
       copies.add(Participant.start(copy, Settings.DEFAULT, env, none, none));
@@ -91,6 +92,21 @@ class SharedFencesTest {
     assertThat(read).isNotDone();
     loop.pass(Duration.ofSeconds(1));
 
+    assertThat(read).isCompletedWithValue(Long.MAX_VALUE);
+  }
+
+  @Test
+  void anIdleCopyOnACrowdedNodeAsksSeldomAndIsStillAsPromptForACaller() {
+    loop.pass(Duration.ofSeconds(5));
+    ScriptedAuthority link = links.get(0);
+    link.barriersToMembers = 0;
+    loop.pass(Duration.ofSeconds(20));
+    assertThat(link.barriersToMembers / link.members()).isBetween(8, 10);
+    assertThat(copies.get(0).cutOff()).isFalse();
+
+    link.fence("s" + BURST);
+    CompletableFuture<Long> read = readLast(copies.get(0));
+    loop.pass(Duration.ofMillis(1));
     assertThat(read).isCompletedWithValue(Long.MAX_VALUE);
   }
 

@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardCopy implements Store, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RESTING_INTERVAL = Duration.ofSeconds(2);
   private static final Duration UPKEEP_RETRY = Duration.ofSeconds(30);
   private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
@@ -61,6 +62,8 @@ public final class ShardCopy implements Store, Closeable {
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
   private List<Backup> scrubbedFor = List.of();
   private boolean scrubbing;
+  private long lastOffset = -1;
+  private Duration interval = UPKEEP_INTERVAL;
   private volatile @Nullable String keptBecause;
 
   /** It closes the role and the context's upkeep thread. */
@@ -319,7 +322,7 @@ public final class ShardCopy implements Store, Closeable {
     }
     split.prompt();
     role.incarnation().checkpointIfDue();
-    upkeep.schedule(UPKEEP_INTERVAL, this::watch);
+    upkeep.schedule(interval, this::watch);
   }
 
   /** For a recovery of the authority, which may know nothing of this copy. */
@@ -344,11 +347,23 @@ public final class ShardCopy implements Store, Closeable {
       context.backups().prune();
       maintainRole();
       scrubIfDue();
-      upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
+      interval = mayRest() ? RESTING_INTERVAL : UPKEEP_INTERVAL;
+      upkeep.schedule(interval, this::maintain);
     } catch (IOException | UncheckedIOException e) {
       LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
       upkeep.schedule(UPKEEP_RETRY, this::maintain);
     }
+  }
+
+  /** Whether it is on a crowded node, serves, and has had no write since the last call. */
+  private boolean mayRest() {
+    if (!role.incarnation().fencing().crowded()) {
+      return false;
+    }
+    StoreStatus status = role.status();
+    boolean unchanged = status.appliedOffset() == lastOffset;
+    lastOffset = status.appliedOffset();
+    return unchanged && status.notServing() == null && !context.backups().isDeleting();
   }
 
   /** Damaged rows are read again now and then, since the app may have replaced them. */

@@ -1,6 +1,9 @@
 package dev.cenotaph.store;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
@@ -46,6 +49,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -57,6 +64,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A built-in store's node without its servers: its copies of the store's shards. */
 public final class StoreNode implements NodeCopies, SplitHost, Closeable {
+
+  /** Opening a copy mostly waits for syncs, which a disk can share. */
+  private static final int OPENING_AT_ONCE = 8;
 
   private final NodeConfig config;
   private final StoreSpec spec;
@@ -131,11 +141,36 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     }
   }
 
+  /** The first opens alone, since it makes the folders that the others share. */
   private synchronized void open(Collection<Integer> shards) throws IOException {
-    for (int shard : shards) {
-      if (isUnopened(shard) && !awaitsParent(shard)) {
-        add(open(shard));
+    List<Integer> due =
+        shards.stream().filter(shard -> isUnopened(shard) && !awaitsParent(shard)).toList();
+    if (!due.isEmpty()) {
+      add(open(due.get(0)));
+      openSideBySide(due.subList(1, due.size()));
+    }
+  }
+
+  /** Those that open are added even if another fails, so that they are closed with the node. */
+  private void openSideBySide(List<Integer> shards) throws IOException {
+    ExecutorService threads =
+        Executors.newFixedThreadPool(
+            OPENING_AT_ONCE, new ThreadFactoryBuilder().setNameFormat("open-copies").build());
+    List<Future<ShardCopy>> opening =
+        shards.stream().map(shard -> threads.submit(() -> open(shard))).toList();
+    threads.shutdown();
+    Throwable failure = null;
+    for (Future<ShardCopy> copy : opening) {
+      try {
+        add(Uninterruptibles.getUninterruptibly(copy));
+      } catch (ExecutionException e) {
+        failure = failure == null ? e.getCause() : failure;
       }
+    }
+    if (failure != null) {
+      Throwables.throwIfInstanceOf(failure, IOException.class);
+      Throwables.throwIfUnchecked(failure);
+      throw new IOException(failure);
     }
   }
 

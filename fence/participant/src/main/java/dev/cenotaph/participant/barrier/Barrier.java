@@ -210,7 +210,7 @@ public final class Barrier {
   }
 
   /**
-   * The newest operator directives that any member has sent. An idle node hears of a change within
+   * The newest operator directives that any member has sent. An idle copy hears of a change within
    * a heartbeat.
    */
   public Directives directives() {
@@ -298,14 +298,24 @@ public final class Barrier {
     sendIfDue();
   }
 
-  /** Replaces lost messages, and looks for fences whose notice was lost. */
-  public void tick() {
+  /** Whether it waits for nothing, and has no lease to renew. */
+  public boolean isIdle() {
+    return passed == sent && lease.longestMs() == 0 && !commits.needsRound();
+  }
+
+  /**
+   * Replaces lost messages, and looks for fences whose notice was lost.
+   *
+   * @param resting whether it may look less often
+   */
+  public void tick(boolean resting) {
     loop.checkOnLoop();
     spareCommitsAnOutage();
     // Silent members are an outage, which has reports of its own.
     syncStalled =
         waitedForSync().compareTo(STALLED_SYNC) >= 0 && waitingFor().compareTo(STALLED_SYNC) < 0;
-    if (router.needsRoundToAll(passed < sent) || marks.isDue(link.members(), loop.nanos())) {
+    if (router.needsRoundToAll(passed < sent, resting)
+        || marks.isDue(link.members(), loop.nanos())) {
       requestOfAll();
     } else if (commits.needsRound()) {
       requestAt(loop.nanos() + NEWS_WAITS_NANOS);

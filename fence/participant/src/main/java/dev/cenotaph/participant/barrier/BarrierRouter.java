@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BarrierRouter {
   static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
   private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
+  private static final long RESTING_HEARTBEAT_NANOS = Duration.ofMillis(1900).toNanos();
 
   /** A round that went only to a majority is hedged if it has not passed in this time. */
   private static final long HEDGE_NANOS = Duration.ofMillis(10).toNanos();
@@ -51,10 +52,11 @@ final class BarrierRouter {
   }
 
   /** Whether it is time to repeat a round that seems lost, or to send an idle node's heartbeat. */
-  boolean needsRoundToAll(boolean awaitingRound) {
+  boolean needsRoundToAll(boolean awaitingRound, boolean resting) {
+    long gapNanos = resting ? RESTING_HEARTBEAT_NANOS : HEARTBEAT_NANOS;
     // Directives and notices come from the authority alone, so relayed rounds are no heartbeat.
-    boolean outOfTouch = lastWasRelayed && loop.nanos() - sentToAllAt >= HEARTBEAT_NANOS;
-    return outOfTouch || loop.nanos() - sentAt >= (awaitingRound ? RESEND_NANOS : HEARTBEAT_NANOS);
+    boolean outOfTouch = lastWasRelayed && loop.nanos() - sentToAllAt >= gapNanos;
+    return outOfTouch || loop.nanos() - sentAt >= (awaitingRound ? RESEND_NANOS : gapNanos);
   }
 
   /** Whether the latest round took a cheap route, so that a hedge could help it. */

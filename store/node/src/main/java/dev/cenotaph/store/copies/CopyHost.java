@@ -25,6 +25,11 @@ public interface CopyHost {
   /** Whether the copy must sweep its data again before it serves. */
   boolean isQuarantined();
 
+  /** Whether the node has so many copies that the idle ones should do less. */
+  default boolean isCrowded() {
+    return false;
+  }
+
   /** Whether one of the copy's disks is nearly full. */
   default boolean isFull() {
     return false;

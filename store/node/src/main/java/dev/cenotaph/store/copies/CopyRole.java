@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class CopyRole implements Election.Owner {
   static final Duration TICK = Duration.ofMillis(50);
 
+  /** On a crowded node, while the shard is sound. A primary then beats at each tick. */
+  private static final Duration RESTING_TICK = TICK.multipliedBy(3);
+
   /** How long a new shard waits for its first copy, so that the nodes share the primaries. */
   private static final Duration FIRST_COPY_PATIENCE = Duration.ofSeconds(30);
 
@@ -67,7 +70,9 @@ final class CopyRole implements Election.Owner {
   private boolean leaving;
   private long handedOverIn = -1;
   private long handedOverAtNanos;
-  private long tickedAtNanos;
+  private long tickDueNanos;
+  private long ticks;
+  private boolean resting;
 
   CopyRole(Context context, ShardState first) {
     peers = context.peers();
@@ -85,8 +90,8 @@ final class CopyRole implements Election.Owner {
     election = new Election(loop, peers, this);
     keeper = log == null ? null : new LogKeeper(log, context, this::epoch, this::resign);
     watch.awaitAnother(patienceAtStart());
-    tickedAtNanos = loop.nanos();
-    loop.execute(this::tick);
+    tickDueNanos = loop.nanos() + TICK.toNanos();
+    loop.execute(() -> tick(0));
   }
 
   private Duration patienceAtStart() {
@@ -190,6 +195,7 @@ final class CopyRole implements Election.Owner {
     if (later > epoch) {
       resign();
       epoch = later;
+      stopResting();
       watch.awaitAnother(PrimaryWatch.SILENCE);
     }
   }
@@ -210,17 +216,38 @@ final class CopyRole implements Election.Owner {
     }
   }
 
-  private void tick() {
-    if (stopped) {
+  private void scheduleTick(Duration period) {
+    long number = ++ticks;
+    tickDueNanos = loop.nanos() + period.toNanos();
+    loop.onNextBeat(period, () -> tick(number));
+  }
+
+  private boolean mayRest() {
+    return host.isCrowded()
+        && !election.underWay()
+        && (term == null ? watch.isFresh() : term.isCalm());
+  }
+
+  /** For when there may be an election to run, whose steps are repeated at each tick. */
+  private void stopResting() {
+    if (resting) {
+      resting = false;
+      scheduleTick(TICK);
+    }
+  }
+
+  private void tick(long number) {
+    if (stopped || number != ticks) {
       return;
     }
-    loop.schedule(TICK, this::tick);
-    long lateNanos = loop.nanos() - tickedAtNanos - TICK.toNanos();
-    tickedAtNanos = loop.nanos();
+    long lateNanos = loop.nanos() - tickDueNanos;
+    boolean rested = resting;
+    resting = mayRest();
+    scheduleTick(resting ? RESTING_TICK : TICK);
     long stalledNanos = lateNanos > TICK.toNanos() ? lateNanos : 0;
     watch.excuse(stalledNanos);
     if (term != null && term.hasEnteredEpoch()) {
-      term.tick(stalledNanos);
+      term.tick(stalledNanos, rested || resting);
     } else if (term != null) {
       election.repeatSeals();
     }
@@ -371,6 +398,7 @@ final class CopyRole implements Election.Owner {
       term.disconnected(node);
     } else if (!stopped && node.equals(watch.primary())) {
       watch.gone(node);
+      stopResting();
       seekPrimary();
     }
   }

@@ -152,6 +152,11 @@ final class FollowerState {
     return Math.max(syncNanos, nowNanos - progressedNanos - HEARTBEAT_NANOS);
   }
 
+  /** Whether nothing about it needs watching. */
+  boolean isAtEase(long nowNanos) {
+    return !quarantined && !full && silenceNanos(nowNanos) < SILENCE_NANOS / 4;
+  }
+
   boolean keepsUp(boolean member, long nowNanos) {
     return connected
         && synced >= 0

@@ -28,6 +28,9 @@ final class LeaderTerm {
   private static final Duration STEP_DOWN_PATIENCE = Duration.ofSeconds(1);
   private static final long LEVEL_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final int CALM_TICKS = 20;
+  private static final int RESTING_TICKS_PER_PROGRESS = 13;
+
   private final long epoch;
   private final LogKeeper keeper;
   private final Election.Owner copy;
@@ -43,6 +46,8 @@ final class LeaderTerm {
   private boolean applying;
   private boolean steppingDown;
   private long ticks;
+  private long calmTicks;
+  private long calmAtOffset;
 
   LeaderTerm(Election.Win win, LogKeeper keeper, Election.Owner copy, Runnable resign) {
     epoch = win.epoch();
@@ -120,7 +125,32 @@ final class LeaderTerm {
     }
   }
 
-  void tick(long stalledNanos) {
+  /** Whether the shard has been sound and has had no write for a second. Ask at each tick. */
+  boolean isCalm() {
+    if (leader == null || !isLevel(leader)) {
+      calmTicks = 0;
+    }
+    return calmTicks >= CALM_TICKS;
+  }
+
+  /** Whether every other copy has the whole log, and could take over at once. */
+  private boolean isLevel(Leader now) {
+    long end = keeper.log.durableOffset();
+    long nanos = loop.nanos();
+    for (String node : peers.others(copy.state())) {
+      if (now.successor(copy.state(), to -> to.hasSynced(node, end) && to.isAtEase(nanos))
+          == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * @param resting whether the ticks are further apart. Most heartbeats then ask only for an echo,
+   *     which wakes no thread of the follower's own
+   */
+  void tick(long stalledNanos, boolean resting) {
     Leader now = leader;
     if (now == null) {
       return;
@@ -131,7 +161,9 @@ final class LeaderTerm {
       resign.run();
       return;
     }
-    if (ticks++ % 2 == 1) {
+    if (resting) {
+      now.beat(calmTicks >= CALM_TICKS && ticks++ % RESTING_TICKS_PER_PROGRESS != 0);
+    } else if (ticks++ % 2 == 1) {
       now.beat(false);
     }
     now.passReads();
@@ -140,11 +172,23 @@ final class LeaderTerm {
     noteCommitted();
     // It leads on until it is sealed, since the follower may be no better off.
     Fitness.HandOver handOver = Objects.requireNonNull(fitness).judge(copy.state());
+    long end = keeper.log.committedOffset();
+    boolean calm = serving && !steppingDown && end == calmAtOffset && isWell();
+    calmTicks = calm && handOver == null ? calmTicks + 1 : 0;
+    calmAtOffset = end;
     if (handOver != null) {
       handOver(handOver);
     } else if (serving && !steppingDown) {
       stepDownIfAsked(now);
     }
+  }
+
+  /** The {@link Fitness} counts the ticks of these faults, so they must then come at their pace. */
+  private boolean isWell() {
+    CopyHost host = keeper.context.target().host();
+    return keeper.context.authority().authoritySilence().compareTo(CopyRole.TICK) < 0
+        && !host.isStuck()
+        && !host.isQuarantined();
   }
 
   /**

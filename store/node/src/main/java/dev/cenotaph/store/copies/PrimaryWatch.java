@@ -46,6 +46,11 @@ final class PrimaryWatch {
     return clock.getAsLong() - heardNanos < SILENCE.toNanos() ? primary : null;
   }
 
+  /** Whether the primary was heard so lately that its silence cannot be due soon. */
+  synchronized boolean isFresh() {
+    return primary != null && clock.getAsLong() - heardNanos < SILENCE.toNanos() / 2;
+  }
+
   /** Whether the shard has seemed leaderless for at least this long. */
   synchronized boolean leaderlessFor(Duration time) {
     long since = primary == null ? patientUntilNanos : heardNanos + SILENCE.toNanos();

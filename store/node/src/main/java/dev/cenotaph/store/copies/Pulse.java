@@ -35,7 +35,7 @@ public final class Pulse {
 
   public synchronized void sent(String node, CopyMessage heartbeat) {
     if (lastBeats.isEmpty()) {
-      loop.schedule(INTERVAL, this::repeatOverdue);
+      loop.onNextBeat(INTERVAL, this::repeatOverdue);
     }
     lastBeats.put(node, new Beat(heartbeat, loop.nanos()));
   }
@@ -55,7 +55,7 @@ public final class Pulse {
   private synchronized Map<String, Beat> recentBeats() {
     lastBeats.values().removeIf(beat -> isOlder(beat, LASTS));
     if (!lastBeats.isEmpty()) {
-      loop.schedule(INTERVAL, this::repeatOverdue);
+      loop.onNextBeat(INTERVAL, this::repeatOverdue);
     }
     return new TreeMap<>(lastBeats);
   }

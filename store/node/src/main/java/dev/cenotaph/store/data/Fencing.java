@@ -32,6 +32,11 @@ public interface Fencing extends LogRegistry, AutoCloseable {
   /** If the condition is {@link Condition#MISCONFIGURED}, what is wrong. */
   @Nullable String misconfiguration();
 
+  /** See {@link Participant#crowded}. */
+  default boolean crowded() {
+    return false;
+  }
+
   /** Whether it has been without the authority for so long that it can only refuse. */
   boolean cutOff();
 
@@ -159,6 +164,11 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public List<LogMark> membersMarks() {
         return live.participant().logMarks().membersMarks();
+      }
+
+      @Override
+      public boolean crowded() {
+        return live.participant().crowded();
       }
 
       @Override

@@ -243,6 +243,11 @@ final class CopyIncarnation implements CopyHost, Closeable {
   }
 
   @Override
+  public boolean isCrowded() {
+    return store.fencing().crowded();
+  }
+
+  @Override
   public boolean isFull() {
     return context.room().full(context.identity().shard(), context.layout()) != null;
   }

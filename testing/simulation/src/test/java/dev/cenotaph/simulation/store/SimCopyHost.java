@@ -46,6 +46,12 @@ final class SimCopyHost implements CopyHost, CopyLink {
     host.shard().ifPresent(shard -> inbox.process().onDeath(() -> closeConnections(shard)));
   }
 
+  /** Half of the nodes rest while their shard is idle. */
+  @Override
+  public boolean isCrowded() {
+    return host.name().hashCode() % 2 == 0;
+  }
+
   /** A machine that loses power closes nothing. */
   private void closeConnections(SimShard shard) {
     if (world.chance(0.6)) {
