@@ -107,7 +107,7 @@ class ServiceOperator(Operator):
     def choices(self):
         steps = [self.crash_everything, self.restore_authority, self.recover_authority]
         steps += [self.restart_hub, self.restore_database, self.reopen, self.hold, self.outage]
-        return [*steps, self.change_fence, self.back_up_authority]
+        return [*steps, self.change_fence, self.lose_hubs_and_authority]
 
     def settle(self):
         super().settle()
@@ -117,12 +117,12 @@ class ServiceOperator(Operator):
         body = {"subject": subject, "expected_generation": self.payments.generations[subject]}
         return "POST", "/v1/erasures", body
 
-    def erase(self, subject=None):
-        """The service is out of the hubs' reach at first."""
+    def erase(self, subject=None, away=True):
+        """The service is `away` from the hubs at first."""
         payments, cluster = self.payments, self.cluster
         subject = subject or self.random.choice(payments.live())
         payments.hang_up()
-        if self.fence == "local":
+        if self.fence == "local" and away:
             authority = cluster.nodes[cluster.authority()[0]]["http"]
             status, _ = cluster.call(authority, *self.ask_to_erase(subject))
             require(status == 503, f"With the service away, an erasure gave {status}")
@@ -140,6 +140,24 @@ class ServiceOperator(Operator):
     def restart_hub(self):
         with self.stopped(self.random.choice(self.cluster.nodes_of("(hub)")), cleanly=False):
             self.erase()
+
+    def lose_hubs_and_authority(self):
+        """The backup is from before the fence was local, so only the service's database knows."""
+        hubs = self.cluster.nodes_of("(hub)")
+        self.cluster.kill(*hubs)
+        self.restore_authority("--lost", ",".join(hubs))
+        subject = self.random.choice(self.payments.live())
+        authority = self.cluster.nodes[self.cluster.authority()[0]]["http"]
+        status, _ = self.cluster.call(authority, *self.ask_to_erase(subject))
+        require(status == 503, f"With no hub to look at the service, an erasure gave {status}")
+        self.cluster.do("up")
+        self.cluster.do("store", "fence", SERVICE, self.fence, "--wait")
+        self.settle()
+        self.erase(subject, away=False)
+
+    def restore_authority(self, *options):
+        everyone = self.cluster.authority()
+        self._rebuild_authority(everyone, "restore", "--from", self.authority_backup, *options)
 
     def outage(self):
         if self.fence == "gate":

@@ -49,7 +49,7 @@ final class GuardPass {
     }
     return !order.equals(followed)
         || epoch != epochSeen
-        || (inUse && through < setting.horizon().getAsLong());
+        || (inUse && !atTheGate(order) && through < setting.horizon().getAsLong());
   }
 
   /**
@@ -74,7 +74,7 @@ final class GuardPass {
         throw new StoreFailure("the store does not keep the epoch that it is given");
       }
     }
-    if (epoch() <= wanted && through < horizon) {
+    if (epoch() <= wanted && !atTheGate(order) && through < horizon) {
       guardThrough(Math.min(horizon, through + setting.opener().open().can().batch()), wanted);
     }
     followed = order;
@@ -89,6 +89,12 @@ final class GuardPass {
             .setEpoch(epochSeen)
             .setThrough(setting.fences().headAt(through))
             .build());
+  }
+
+  /** Whether the database has the change to the gate, so that no process goes by its guards. */
+  private boolean atTheGate(LocalFence order) {
+    return !FenceModes.isLocal(order.getEpoch())
+        && Math.max(FenceModes.FIRST_EPOCH, epoch()) == FenceModes.epoch(order);
   }
 
   private void guardThrough(long last, long epoch) throws StoreFailure {

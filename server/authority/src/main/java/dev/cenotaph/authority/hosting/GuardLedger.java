@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.FenceModes;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.GuardReport;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.LocalFence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.util.Map;
@@ -38,11 +39,13 @@ public final class GuardLedger {
     return guarded;
   }
 
+  public static boolean hasGuards(Hosting store) {
+    return store.getKind().equals("service") && StoreLevel.of(store) == StoreLevel.FENCED;
+  }
+
   Outcome.Builder order(Registration store, boolean local, Events events, Intent intent) {
     String name = store.getStore();
-    if (local
-        && !(store.getHosting().getKind().equals("service")
-            && StoreLevel.of(store.getHosting()) == StoreLevel.FENCED)) {
+    if (local && !hasGuards(store.getHosting())) {
       return FenceState.conflict(
           name + " is not a fenced service, so it has no guards of its own to go by");
     }
@@ -83,7 +86,8 @@ public final class GuardLedger {
       // The database remembers a change that the authority has lost. The present mode overtakes it.
       fence.setEpoch(said.getEpoch() + (said.getEpoch() - epoch) % 2);
     }
-    if (said.getEpoch() >= epoch && !FenceModes.isLocal(said.getEpoch())) {
+    if (Math.max(FenceModes.FIRST_EPOCH, said.getEpoch()) >= epoch
+        && !FenceModes.isLocal(said.getEpoch())) {
       fence.clearAwaitedFrom();
       next.remove(store);
     } else if (said.getEpoch() >= epoch && !fence.hasAwaitedFrom()) {

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
 import dev.cenotaph.authority.fences.Act;
+import dev.cenotaph.authority.hosting.GuardLedger;
 import dev.cenotaph.authority.placement.Placement;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -9,9 +10,11 @@ import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.LocalFence;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +87,9 @@ record SurvivingHosting(int hubs, List<Image> images, List<? extends Chain> node
       }
     }
     for (String store : state.view().storesInService()) {
+      if (behind && hubNodes().count() < hubs) {
+        doubtFence(state, store, by);
+      }
       Directives orders = state.view().directives(store + "-0");
       if (orders.getOldRows().getBoundsCount() > 0
           || (behind && orders.getNewRows().getBoundsCount() > 0)) {
@@ -94,6 +100,15 @@ record SurvivingHosting(int hubs, List<Image> images, List<? extends Chain> node
       }
     }
     return notes;
+  }
+
+  /** A lost hub may have been the only one to know that a service goes by its own guards. */
+  private static void doubtFence(Image state, String store, String by) {
+    if (state.view().controls().level() >= Levels.OF_0_6
+        && state.view().hosting(store).filter(GuardLedger::hasGuards).isPresent()) {
+      LocalFence awaited = LocalFence.newBuilder().setAwaitedFrom(0).build();
+      state.learn(store, Finding.newBuilder().setLocalFence(awaited), by);
+    }
   }
 
   /** The file gives no kind or level, so the store confirms nothing until it is added again. */
