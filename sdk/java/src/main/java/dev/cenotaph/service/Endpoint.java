@@ -67,6 +67,8 @@ public final class Endpoint implements HttpHandler {
   }
 
   /**
+   * Answers one request.
+   *
    * @param path it begins with {@link #PREFIX}
    * @param shown the request's Authorization header
    */

@@ -1,5 +1,7 @@
 package dev.cenotaph.service;
 
+import static java.util.Optional.ofNullable;
+
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.sql.Connection;
@@ -10,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the hubs' calls, as {@code docs/service-protocol.md} describes them. */
 final class HubCalls {
@@ -60,8 +61,11 @@ final class HubCalls {
       case "count" -> count(body.list("subjects").stream().map(Fields::asSubject).toList());
       case "export" -> export(body.subject(), body.text("cursor"));
       case "resolve" ->
-          optional("subjects", tx -> tables.resolve(tx, body.text("kind"), body.text("value")));
-      case "identifiers" -> optional("identifiers", tx -> tables.identifiers(tx, body.subject()));
+          optional(
+              "subjects",
+              tx -> ofNullable(tables.resolve(tx, body.text("kind"), body.text("value"))));
+      case "identifiers" ->
+          optional("identifiers", tx -> ofNullable(tables.identifiers(tx, body.subject())));
       default -> Answer.NO_SUCH_CALL;
     };
   }
@@ -174,8 +178,10 @@ final class HubCalls {
         });
   }
 
-  private Answer optional(String name, Work<@Nullable Object> query) throws SQLException {
-    Object found = database.read(query);
-    return found == null ? Answer.NO_SUCH_CALL : Answer.ok(Map.of(name, found));
+  private Answer optional(String name, Work<Optional<?>> query) throws SQLException {
+    return database
+        .read(query)
+        .map(found -> Answer.ok(Map.of(name, found)))
+        .orElse(Answer.NO_SUCH_CALL);
   }
 }

@@ -55,6 +55,8 @@ public final class Service implements AutoCloseable {
   }
 
   /**
+   * Creates the tables unless they exist, and begins to watch the database.
+   *
    * @param source the pool that the service's own transactions use. It must give a connection that
    *     is in no transaction.
    */

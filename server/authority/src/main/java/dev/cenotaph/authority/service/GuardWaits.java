@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Waits for the guards of the services with a local fence. A wait goes on while they advance. Once
@@ -68,9 +69,9 @@ public final class GuardWaits {
 
   private void watch(long position, CompletableFuture<Void> over, long before, int rounds) {
     if (before == stalledAt || rounds == 0) {
-      waiting.computeIfPresent(
-          position, (same, all) -> all.remove(over) && all.isEmpty() ? null : all);
       over.complete(null);
+      waiting.computeIfPresent(
+          position, (same, all) -> all.removeIf(Future::isDone) && all.isEmpty() ? null : all);
     } else if (!over.isDone()) {
       loop.schedule(
           STALL,
