@@ -74,8 +74,11 @@ public final class OrderMemory {
   }
 
   private static Directives.Builder steering(Directives all) {
-    return Directives.newBuilder()
-        .setPaused(all.getPaused())
+    Directives.Builder kept = Directives.newBuilder();
+    if (all.hasLocalFence()) {
+      kept.setLocalFence(all.getLocalFence());
+    }
+    return kept.setPaused(all.getPaused())
         .setRowsPerS(all.getRowsPerS())
         .setPauseChangedAtMs(all.getPauseChangedAtMs())
         .setLimitChangedAtMs(all.getLimitChangedAtMs());
