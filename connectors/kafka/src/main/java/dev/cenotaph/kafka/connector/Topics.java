@@ -1,5 +1,7 @@
 package dev.cenotaph.kafka.connector;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.hub.connector.Job.Fault;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.time.Duration;
@@ -43,8 +45,8 @@ record Topics(Map<TopicPartition, Partition> partitions, List<Fault> faults) {
     List<Fault> faults = new ArrayList<>();
     for (String name : names) {
       try {
-        TopicDescription topic = descriptions.get(name).get();
-        Config config = configs.get(resource(name)).get();
+        TopicDescription topic = requireNonNull(descriptions.get(name)).get();
+        Config config = requireNonNull(configs.get(resource(name))).get();
         faults.addAll(faultsOf(topic, config));
         for (TopicPartitionInfo info : topic.partitions()) {
           Node leader = info.leader();
