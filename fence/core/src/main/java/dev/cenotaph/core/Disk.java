@@ -1,8 +1,10 @@
 package dev.cenotaph.core;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +117,21 @@ public interface Disk {
 
     void sync();
 
+    /**
+     * Prepares a sync of what is written from now on, which may overlap this file's other syncs and
+     * outlast its closing. The file must still have the name by which it was opened.
+     */
+    SyncAside syncAside();
+
     @Override
     void close();
+  }
+
+  /** One sync for which no thread of the caller's waits. Call one of its methods, once. */
+  interface SyncAside {
+    /** Begins the sync. Any thread may be the one to report its failure, or null. */
+    void start(Consumer<@Nullable UncheckedIOException> ended);
+
+    void cancel();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,11 +13,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on the file system. Interrupting a thread that uses a file closes that file. */
@@ -44,7 +50,7 @@ public final class FolderDisk implements Disk {
   @Override
   public @Nullable File openExisting(String name) {
     try {
-      return new ChannelFile(FileChannel.open(folder.resolve(name), READ, WRITE));
+      return new ChannelFile(folder.resolve(name), Set.of(READ, WRITE));
     } catch (NoSuchFileException e) {
       return null;
     } catch (IOException e) {
@@ -56,9 +62,7 @@ public final class FolderDisk implements Disk {
   public File openUnsynced(String name) {
     return Io.call(
         () ->
-            new ChannelFile(
-                FileChannel.open(
-                    folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE)));
+            new ChannelFile(folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE));
   }
 
   @Override
@@ -133,12 +137,20 @@ public final class FolderDisk implements Disk {
     /** The JDK reads through a direct buffer of the whole length asked for, and keeps it. */
     private static final int MOST_READ_AT_ONCE = 128 << 10;
 
+    /** Its threads last only while a disk is slow. */
+    private static final Executor ASIDE =
+        Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("slow-sync").setDaemon(true).build());
+
+    private final Path path;
     private final FileChannel channel;
     private final AtomicLong unsyncedBytes = new AtomicLong();
     private volatile long size;
 
-    ChannelFile(FileChannel channel) throws IOException {
-      this.channel = channel;
+    ChannelFile(Path path, Set<OpenOption> options, FileAttribute<?>... attributes)
+        throws IOException {
+      this.path = path;
+      channel = FileChannel.open(path, options, attributes);
       size = channel.size();
     }
 
@@ -193,11 +205,46 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void sync() {
-      long bytes = unsyncedBytes.getAndSet(0);
+      sync(channel, unsyncedBytes.getAndSet(0));
+    }
+
+    private static void sync(FileChannel through, long bytes) {
       if (bytes == 0) {
-        Io.run(() -> channel.force(false));
+        Io.run(() -> through.force(false));
       } else {
-        Io.run(() -> DiskBudget.node().timeSync(bytes, () -> channel.force(false)));
+        Io.run(() -> DiskBudget.node().timeSync(bytes, () -> through.force(false)));
+      }
+    }
+
+    /**
+     * Linux reports a failed write once to each descriptor that was open by then. Of two syncs that
+     * shared one, either could pass.
+     */
+    @Override
+    public SyncAside syncAside() {
+      FileChannel own = Io.call(() -> FileChannel.open(path, WRITE));
+      return new SyncAside() {
+        @Override
+        public void start(Consumer<@Nullable UncheckedIOException> ended) {
+          long bytes = unsyncedBytes.getAndSet(0);
+          ASIDE.execute(() -> ended.accept(syncAndClose(own, bytes)));
+        }
+
+        @Override
+        public void cancel() {
+          Io.run(own::close);
+        }
+      };
+    }
+
+    private static @Nullable UncheckedIOException syncAndClose(FileChannel own, long bytes) {
+      try (own) {
+        sync(own, bytes);
+        return null;
+      } catch (IOException e) {
+        return new UncheckedIOException(e);
+      } catch (UncheckedIOException e) {
+        return e;
       }
     }
 

@@ -117,6 +117,11 @@ class FailedSyncTest {
     }
 
     @Override
+    public Disk.SyncAside syncAside() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long size() {
       return file.size();
     }

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Syncs;
 import dev.cenotaph.core.ThreadLoop;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -37,10 +38,15 @@ public final class CommitFile implements AutoCloseable {
 
   private final Disk.File file;
   private final ThreadLoop writes = new ThreadLoop("commit-writes");
+  private final Syncs syncs = new Syncs(writes, this::retryLater);
   private final Runnable writeSoon;
   private final List<HeardCommits> atStart = new ArrayList<>();
   private final Map<CopyId, HeardCommits> unsynced = new ConcurrentHashMap<>();
   private final Map<CopyId, HeardCommits> synced = new ConcurrentHashMap<>();
+
+  /** Those of the unsynced whose sync is under way. */
+  private final Map<CopyId, HeardCommits> written = new HashMap<>();
+
   private final Map<CopyId, Long> sectors = new HashMap<>();
   private final AtomicBoolean lateWriteIsDue = new AtomicBoolean();
   private volatile Consumer<CopyId> syncListener = copy -> {};
@@ -104,18 +110,23 @@ public final class CommitFile implements AutoCloseable {
 
   private void write() {
     Map<CopyId, HeardCommits> batch = new HashMap<>(unsynced);
+    batch.entrySet().removeAll(written.entrySet());
     if (batch.isEmpty() || retryIsDue) {
       return;
     }
+    written.putAll(batch);
     try {
-      batch.forEach(this::writeSector);
-      file.sync();
-      synced.putAll(batch);
-      batch.forEach(unsynced::remove);
-      batch.keySet().forEach(syncListener);
+      syncs.write(file, () -> batch.forEach(this::writeSector), () -> noteSynced(batch));
     } catch (UncheckedIOException e) {
       retryLater(e);
     }
+  }
+
+  private void noteSynced(Map<CopyId, HeardCommits> batch) {
+    synced.putAll(batch);
+    batch.forEach(unsynced::remove);
+    batch.forEach(written::remove);
+    batch.keySet().forEach(syncListener);
   }
 
   private void writeSector(CopyId copy, HeardCommits heard) {
@@ -131,6 +142,7 @@ public final class CommitFile implements AutoCloseable {
       warned = true;
       LoggerFactory.getLogger(CommitFile.class).warn("Cannot save {}: {}", NAME, cause.toString());
     }
+    written.clear();
     retryIsDue = true;
     writes.schedule(
         RETRY_AFTER,
@@ -143,6 +155,7 @@ public final class CommitFile implements AutoCloseable {
   @Override
   public void close() {
     writes.execute(this::write);
+    writes.execute(syncs::finish);
     writes.close();
     file.close();
   }

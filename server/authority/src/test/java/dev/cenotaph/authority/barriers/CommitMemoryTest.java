@@ -264,6 +264,8 @@ class CommitMemoryTest extends AuthorityFixture {
             (self, method, arguments) -> {
               if (method.getName().equals("sync")) {
                 beforeSync.run();
+              } else if (method.getName().equals("syncAside")) {
+                throw new UncheckedIOException(new IOException("Every sync is to be watched"));
               }
               return method.invoke(real, arguments);
             });

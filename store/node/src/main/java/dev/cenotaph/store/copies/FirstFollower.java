@@ -41,6 +41,11 @@ final class FirstFollower {
     }
   }
 
+  /** Whether frames have lately taken over so long to be answered, or one is doing so now. */
+  boolean takesOver(long nanos, long nowNanos) {
+    return usualNanos > nanos || (timing && nowNanos - timedSinceNanos > nanos);
+  }
+
   /** Keeps a follower first for a second, whoever answers. */
   void favour(String follower, long nowNanos) {
     favoured = follower;

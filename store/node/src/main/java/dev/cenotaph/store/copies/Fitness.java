@@ -50,7 +50,7 @@ final class Fitness {
   private int stuckTicks;
   private int quarantinedTicks;
   private int lateness;
-  private long durableOffset;
+  private long awaitedOffset;
 
   Fitness(Leader leader, WriteLog log, CopyRole.Context copy) {
     this.leader = leader;
@@ -63,8 +63,7 @@ final class Fitness {
 
   /** To be called at each tick. */
   @Nullable HandOver judge(ShardState state) {
-    boolean slow = leader.writer().isWriting() && log.durableOffset() == durableOffset;
-    durableOffset = log.durableOffset();
+    boolean slow = awaitsSameSync();
     boolean late = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0;
     cutOffTicks = late ? cutOffTicks + 1 : 0;
     // A node with a lease sends few barriers, but its heartbeats go unanswered too.
@@ -92,6 +91,16 @@ final class Fitness {
       why = "it is quarantined";
     }
     return why == null ? null : handOver(state, why, any -> true);
+  }
+
+  /** Syncs that overlap can end at every tick, however long each takes. So one is followed. */
+  private boolean awaitsSameSync() {
+    long durable = log.durableOffset();
+    if (leader.writer().isWriting() && durable < awaitedOffset) {
+      return true;
+    }
+    awaitedOffset = Math.max(durable + 1, log.writtenOffset());
+    return false;
   }
 
   /**

@@ -39,8 +39,8 @@ final class Leader {
   private final long opening;
   private final Feed.Source source;
   private final Map<String, Follower> followers = new TreeMap<>();
-  private final ReadRounds reads = new ReadRounds();
   private final FirstFollower first = new FirstFollower();
+  private final ReadRounds reads = new ReadRounds(first);
 
   private CommitRule rule;
   private boolean proposalSent;
@@ -93,6 +93,7 @@ final class Leader {
       followers.forEach(
           (node, each) ->
               each.feed().offer(frame, hasSideFiles, sideBytes, first.coversFor(node, now)));
+      passReads();
       reached = count();
     }
     writer.replicated(reached);

@@ -93,6 +93,7 @@ final class LogKeeper {
   }
 
   void stop() {
+    writer.execute(log::finishSyncs);
     applier.stop();
   }
 }

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A follower's end of its primary's {@link Feed}. It logs all that has arrived with one sync, and
+ * A follower's end of its primary's {@link Feed}. It logs all that has arrived together, and
  * answers without waiting for a barrier or for the engine. Erased subjects' records are left out,
  * or a late frame would bring back bytes that a purge had removed. Its state belongs to the log's
  * loop.
@@ -101,7 +102,7 @@ final class LogReceiver {
   /** The last offset of which any bytes may be on the disk, or about to be. */
   long reach() {
     return stream == null || stream.awaitingValues == null
-        ? log.durableOffset()
+        ? log.writtenOffset()
         : stream.awaitingValues.last();
   }
 
@@ -163,6 +164,7 @@ final class LogReceiver {
       }
       stream.close();
     }
+    log.finishSyncs();
     Lineage theirs = Lineage.from(greeting.getLineageList());
     Fork fork = Fork.of(log.epochs(), log.durableOffset(), theirs.spans());
     if (fork == null || fork.end() < Math.max(greeting.getLogStart(), log.committedOffset())) {
@@ -184,12 +186,19 @@ final class LogReceiver {
 
     private final Queue<Lineage.Span> ahead;
     private final List<Frame> unsynced = new ArrayList<>();
+
+    /** When the frames arrived of each sync that is under way. */
+    private final Queue<Long> syncingSince = new ArrayDeque<>();
+
     private final Set<Long> missingValues = new HashSet<>();
     private long end;
     private long bytesTaken;
+
+    /** The primary's window goes by these, so a hung disk is sent no more than that. */
+    private long bytesSynced;
+
     private long committed;
     private boolean active;
-    private boolean idle;
 
     Stream(CopyMessage greeting, Fork fork) {
       this.greeting = greeting;
@@ -283,27 +292,50 @@ final class LogReceiver {
     }
 
     private void sync() {
-      if (!unsynced.isEmpty()) {
+      if (unsynced.isEmpty()) {
+        log.finishSyncs();
+      } else {
         log.append(unsynced);
         unsynced.clear();
-        idle = false;
       }
     }
 
     /** Syncs what has come, and tells the primary and the engine. */
     void report(long arrivedAtNanos) {
-      idle = true;
-      sync();
-      if (idle) {
+      if (unsynced.isEmpty()) {
         log.markSynced();
+        long sinceNanos = Objects.requireNonNullElse(syncingSince.peek(), arrivedAtNanos);
+        syncNanos = Math.max(loop.nanos() - sinceNanos, syncNanos);
+        answer();
+        return;
       }
-      syncNanos = Math.max(loop.nanos() - arrivedAtNanos, idle ? syncNanos : syncNanos * 7 / 8);
-      log.commit(Math.min(committed, end));
+      List<Frame> frames = List.copyOf(unsynced);
+      unsynced.clear();
+      long bytes = bytesTaken;
+      syncingSince.add(arrivedAtNanos);
+      log.append(frames, () -> synced(bytes));
+    }
+
+    private void synced(long bytes) {
+      syncNanos = Math.max(loop.nanos() - syncingSince.remove(), syncNanos * 7 / 8);
+      bytesSynced = bytes;
+      // The primary of an epoch that is over must not count these.
+      if (stream == this && greeting.getEpoch() == copy.epoch().getAsLong()) {
+        answer();
+      }
+    }
+
+    private void answer() {
+      if (syncingSince.isEmpty()) {
+        bytesSynced = bytesTaken;
+      }
+      long synced = log.durableOffset();
+      log.commit(Math.min(committed, synced));
       var progress =
           Progress.newBuilder()
               .setStream(number())
-              .setBytesTaken(bytesTaken)
-              .setEnd(end)
+              .setBytesTaken(bytesSynced)
+              .setEnd(synced)
               .setEntered(ahead.isEmpty())
               .setReady(copy.applier().isReady())
               .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(syncNanos))
@@ -314,12 +346,12 @@ final class LogReceiver {
     }
 
     void close() {
+      stream = null;
       sync();
       if (awaitingValues != null) {
         log.valueFiles().deleteAfter(end);
         log.valueFiles().syncFolder();
       }
-      stream = null;
     }
   }
 }

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Holds reads until a follower has answered something that left after they arrived. A takeover must
  * seal this copy or that follower first, so no other primary had then confirmed a write.
  *
- * <p>While frames are frequent, reads go by the answer to the next one, which costs no message.
- * Otherwise they get a round of heartbeats, of which one is under way at a time. Guarded by the
- * {@link Leader}'s lock.
+ * <p>While frames are frequent and soon answered, reads go by the answer to the next one, which
+ * costs no message. Otherwise they get a round of heartbeats, which waits for no disk, and of which
+ * one is under way at a time. Guarded by the {@link Leader}'s lock.
  */
 final class ReadRounds {
   /** This exceeds the clients' beat, so one frame for each beat counts as frequent. */
@@ -24,11 +24,16 @@ final class ReadRounds {
   private record BehindFrame(long last, CompletableFuture<Void> reads) {}
 
   private final Queue<BehindFrame> behindFrames = new ArrayDeque<>();
+  private final FirstFollower answers;
   private long frameAtNanos;
   private long frameGapNanos = 2 * FREQUENT_NANOS;
   private long sent;
   private @Nullable CompletableFuture<Void> underWay;
   private @Nullable CompletableFuture<Void> next;
+
+  ReadRounds(FirstFollower answers) {
+    this.answers = answers;
+  }
 
   long sent() {
     return sent;
@@ -46,7 +51,7 @@ final class ReadRounds {
     long gapNanos = Math.min(nowNanos - frameAtNanos, 4 * FREQUENT_NANOS);
     frameGapNanos += (gapNanos - frameGapNanos) / SMOOTHING;
     frameAtNanos = nowNanos;
-    if (next != null) {
+    if (next != null && !answers.takesOver(FREQUENT_NANOS, nowNanos)) {
       behindFrames.add(new BehindFrame(last, next));
       next = null;
     }
@@ -64,7 +69,9 @@ final class ReadRounds {
    */
   boolean begin(long nowNanos) {
     boolean frameExpected =
-        frameGapNanos < FREQUENT_NANOS && nowNanos - frameAtNanos < 2 * FREQUENT_NANOS;
+        frameGapNanos < FREQUENT_NANOS
+            && nowNanos - frameAtNanos < 2 * FREQUENT_NANOS
+            && !answers.takesOver(FREQUENT_NANOS, nowNanos);
     if (underWay != null || next == null || frameExpected) {
       return false;
     }

@@ -1,12 +1,14 @@
 package dev.cenotaph.store.log;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Syncs;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,12 @@ final class Appender implements AutoCloseable {
   /** Side files go only with their segment, so one ends when they would fill this many. */
   private static final int SEGMENTS_OF_SIDE_FILES = 8;
 
+  /**
+   * A segment is left only once it is synced, which on a slow disk holds up the writes behind. So
+   * that is put off until it has this many times its size.
+   */
+  private static final int MOST_GROWTH = 8;
+
   /** A segment that is to be prepared, unless the log has been cut since. */
   private record Order(long sequence, long bytes, boolean withZeros, int cuts) {}
 
@@ -47,6 +55,7 @@ final class Appender implements AutoCloseable {
   private final ValueFiles files;
   private final long maxSegmentBytes;
   private final Loop preparer;
+  private final Syncs syncs;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final FrameBuffer buffer = new FrameBuffer();
   private SegmentFile file;
@@ -57,7 +66,9 @@ final class Appender implements AutoCloseable {
   private long spareBytes;
   private long rolledAtNanos;
   private volatile long offset;
+  private volatile long written;
   private boolean marked;
+  private boolean leaving;
 
   /** Held while a segment is prepared, so that a cut cannot delete the ones before it meanwhile. */
   private final Object preparing = new Object();
@@ -65,18 +76,20 @@ final class Appender implements AutoCloseable {
   /** The segment whose preparation has failed, and may have left a file behind. */
   private @Nullable String halfPrepared;
 
-  Appender(
-      SegmentIndex segments,
-      ValueFiles files,
-      SegmentIndex.Tail tail,
-      long maxSegmentBytes,
-      Loop preparer)
+  Appender(SegmentIndex segments, ValueFiles files, SegmentIndex.Tail tail, LogEnvironment env)
       throws IOException {
-    this.preparer = preparer;
+    preparer = env.preparer();
+    // A failure ends the process, since nothing can be known of a write whose sync failed.
+    syncs =
+        new Syncs(
+            env.writer(),
+            failure -> {
+              throw failure;
+            });
     rolledAtNanos = preparer.nanos();
     this.segments = segments;
     this.files = files;
-    this.maxSegmentBytes = maxSegmentBytes;
+    maxSegmentBytes = env.sizes().segmentBytes();
     file = segments.cutAt(tail);
     continueFrom(tail);
   }
@@ -85,21 +98,42 @@ final class Appender implements AutoCloseable {
     sequence = tail.sequence();
     position = tail.position();
     offset = tail.offset();
+    written = offset;
     marked = false;
+    leaving = false;
     reused = false;
     preparedBytes = 0;
     spareBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
     prepare(true);
   }
 
-  /** Writes frames that continue this log, with one sync, and returns them as they are stored. */
-  synchronized List<Frame> append(List<Frame> frames, Runnable beforeSync) {
+  /**
+   * Writes frames that continue this log, on the writer's loop. On a slow disk it returns before
+   * they are synced.
+   *
+   * @param beforeSync is given the frames as they are stored
+   */
+  synchronized void append(List<Frame> frames, Consumer<List<Frame>> beforeSync, Runnable synced) {
     rollIfFull();
-    List<Frame> stored = segments.loanOf(sequence).holding(frames, position);
-    int bytes = file.write(frames, position, buffer);
-    beforeSync.run();
-    sync(position + bytes, frames.get(frames.size() - 1).last());
-    return stored;
+    long at = position;
+    long last = frames.get(frames.size() - 1).last();
+    file.writeThrough(
+        syncs,
+        () -> {
+          position += file.write(frames, at, isSynced(), buffer);
+          written = last;
+          marked = false;
+          beforeSync.accept(segments.loanOf(sequence).holding(frames, at));
+        },
+        () -> {
+          synced(at, last);
+          synced.run();
+        });
+  }
+
+  /** Returns once all that was appended is synced, on the writer's loop. */
+  void finishSyncs() {
+    syncs.finish();
   }
 
   /** Durably removes the frames past an offset, which must be where one ends. */
@@ -112,19 +146,20 @@ final class Appender implements AutoCloseable {
     }
   }
 
-  private void sync(long end, long last) {
-    file.sync();
-    if (position == SegmentFile.FIRST_FRAME) {
+  private synchronized void synced(long at, long last) {
+    if (at == SegmentFile.FIRST_FRAME) {
       segments.add(offset, sequence);
     }
-    position = end;
     offset = last;
-    marked = false;
+  }
+
+  private boolean isSynced() {
+    return offset == written;
   }
 
   /** Follows the last frame with a sync mark, so that damage to it cannot pass for a torn write. */
   synchronized void markSynced() {
-    if (!marked && position > SegmentFile.FIRST_FRAME) {
+    if (!marked && isSynced() && position > SegmentFile.FIRST_FRAME) {
       file.writeSyncMark(position, offset);
       marked = true;
     }
@@ -133,6 +168,7 @@ final class Appender implements AutoCloseable {
   /** Moves on from a segment, unless the next is not ready. Says if it takes no more frames. */
   synchronized boolean leave(long segment) {
     if (sequence == segment) {
+      leaving = true;
       roll();
     }
     return sequence > segment;
@@ -183,6 +219,11 @@ final class Appender implements AutoCloseable {
     return offset;
   }
 
+  /** The end of the last frame, whether or not it is synced. */
+  long written() {
+    return written;
+  }
+
   private boolean isFullOfSideFiles() {
     long start = segments.lastStart();
     return files.newest() > start
@@ -190,12 +231,19 @@ final class Appender implements AutoCloseable {
   }
 
   private void rollIfFull() {
-    if (position >= preparedBytes || isFullOfSideFiles()) {
+    boolean urgent = leaving || position >= MOST_GROWTH * maxSegmentBytes || isFullOfSideFiles();
+    if (urgent && spare.get() != null) {
+      syncs.finish();
+    }
+    if (leaving || position >= preparedBytes || isFullOfSideFiles()) {
       roll();
     }
   }
 
   private void roll() {
+    if (!isSynced()) {
+      return;
+    }
     if (usedBytes() < file.size()) {
       clearTail();
     }
@@ -210,6 +258,7 @@ final class Appender implements AutoCloseable {
       file = next.file();
       reused = next.reused();
       marked = false;
+      leaving = false;
       sequence++;
       position = SegmentFile.FIRST_FRAME;
       preparedBytes = spareBytes;

@@ -65,7 +65,7 @@ public final class FrameRing implements AutoCloseable {
     try {
       SegmentFile current = file == null ? next(lendable) : file;
       stored = loan == null ? frames : loan.holding(frames, position);
-      position += current.write(frames, position, buffer);
+      position += current.write(frames, position, true, buffer);
       current.sync();
     } catch (IOException | RuntimeException e) {
       // After a failed sync, a later one of the same file would prove nothing.

@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The loop of the rounds makes one frame of all that is waiting, and sends it to the
  *       followers. It never waits for the disk.
- *   <li>The writer's loop logs and syncs each frame. While one waits for it behind another, no
- *       further frame is made. So a slow disk gets fewer and larger frames.
+ *   <li>The writer's loop logs all the frames that wait for it, and has them synced together. While
+ *       several wait, no further frame is made. So a writer that is held up gets larger frames.
  * </ol>
  */
 public final class GroupCommit {
+  private static final int MOST_WAITING = 3;
+
   /** A frame on its way to the disk, the appends that end in it, and whether followers have it. */
   private record Unsynced(FrameBuilder.Sealed sealed, List<Append> ending, boolean published) {}
 
@@ -100,7 +102,10 @@ public final class GroupCommit {
    */
   public void close() {
     synchronized (this) {
-      closed = true;
+      if (!closed) {
+        closed = true;
+        writer.execute(appender::finishSyncs);
+      }
     }
     for (Append next = waiting.poll(); next != null; next = waiting.poll()) {
       next.abandoned(false);
@@ -128,7 +133,7 @@ public final class GroupCommit {
 
   /** Whether records are waiting for this copy's disk, or on their way to it. */
   public boolean isWriting() {
-    return framing.get() || syncing;
+    return framing.get() || syncing || appender.offset() < appender.written();
   }
 
   private void wakeRounds() {
@@ -156,7 +161,7 @@ public final class GroupCommit {
   }
 
   private synchronized boolean mustAwaitWriter() {
-    awaitsWriter = !unsynced.isEmpty();
+    awaitsWriter = unsynced.size() >= MOST_WAITING;
     return awaitsWriter;
   }
 
@@ -206,7 +211,7 @@ public final class GroupCommit {
   /** A failure ends the process, since nothing can be known of a write whose sync failed. */
   private void syncAll() throws IOException {
     do {
-      for (Unsynced next = nextToSync(); next != null; next = nextToSync()) {
+      for (List<Unsynced> next = nextToSync(); !next.isEmpty(); next = nextToSync()) {
         sync(next);
       }
       // A busy log needs no marks, because each frame shows that the one before was synced.
@@ -214,9 +219,14 @@ public final class GroupCommit {
     } while (hasMoreToSync());
   }
 
-  private synchronized @Nullable Unsynced nextToSync() {
-    Unsynced next = unsynced.poll();
-    if (awaitsWriter && unsynced.isEmpty()) {
+  /** Moving an upload in takes a sync of its own, for which the frames before it do not wait. */
+  private synchronized List<Unsynced> nextToSync() {
+    List<Unsynced> next = new ArrayList<>(MOST_WAITING);
+    while (!unsynced.isEmpty()
+        && (next.isEmpty() || unsynced.element().sealed().staged().isEmpty())) {
+      next.add(unsynced.remove());
+    }
+    if (awaitsWriter && unsynced.size() < MOST_WAITING) {
       awaitsWriter = false;
       wakeRounds();
     }
@@ -234,21 +244,47 @@ public final class GroupCommit {
     return syncing;
   }
 
-  private void sync(Unsynced next) throws IOException {
+  private void sync(List<Unsynced> together) throws IOException {
+    List<Frame> frames = new ArrayList<>(together.size());
+    List<Records> records = new ArrayList<>(together.size());
+    for (Unsynced next : together) {
+      frames.add(next.sealed().frame());
+      records.add(queueForCommit(next));
+    }
+    long offset = frames.get(frames.size() - 1).last();
+    long began = writer.nanos();
+    appender.append(
+        frames,
+        stored -> {
+          written.accept(offset);
+          for (int i = 0; i < stored.size(); i++) {
+            records.get(i).storedAs(List.of(stored.get(i)));
+          }
+        },
+        () -> {
+          syncNanos.accept(writer.nanos() - began);
+          commits.synced(offset);
+          markIfIdle();
+        });
+  }
+
+  private void markIfIdle() {
+    if (!syncing) {
+      appender.markSynced();
+    }
+  }
+
+  private Records queueForCommit(Unsynced next) throws IOException {
     for (FrameBuilder.Staged staged : next.sealed().staged()) {
       files.adopt(staged.value(), staged.offset());
     }
     Frame made = next.sealed().frame();
-    long offset = made.last();
     Records records = Records.own(made, files);
-    commits.add(new CommitQueue.Entry(offset, records, next.ending()));
+    commits.add(new CommitQueue.Entry(made.last(), records, next.ending()));
     if (!next.published()) {
       followers.accept(made);
       unpublished.decrementAndGet();
     }
-    long began = writer.nanos();
-    records.storedAs(appender.append(List.of(made), () -> written.accept(offset)));
-    syncNanos.accept(writer.nanos() - began);
-    commits.synced(offset);
+    return records;
   }
 }

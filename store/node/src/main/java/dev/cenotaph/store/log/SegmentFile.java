@@ -7,6 +7,7 @@ import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
+import dev.cenotaph.core.Syncs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * that a reused file still holds. A frame that holds no offsets is a sync mark; see {@link
  * RecordScan}.
  *
- * <p>A follower syncs several frames at once. All but the first then have another magic number,
- * since they do not show that the frames before them were synced.
+ * <p>A frame that is written before the previous one is synced has another magic number, since it
+ * does not show that the frames before it were synced.
  */
 final class SegmentFile implements AutoCloseable, Framing {
   static final int FIRST_FRAME = 24;
@@ -324,8 +325,12 @@ final class SegmentFile implements AutoCloseable, Framing {
     into.putInt(header.crc()).putInt(headerCrc(into, at));
   }
 
-  /** Writes frames that one sync will cover, and returns the room that they took. */
-  int write(List<Frame> frames, long position, FrameBuffer memory) {
+  /**
+   * Writes frames that one sync will cover, and returns the room that they took.
+   *
+   * @param afterSync whether all the frames before them are synced
+   */
+  int write(List<Frame> frames, long position, boolean afterSync, FrameBuffer memory) {
     int bytes = 0;
     for (Frame frame : frames) {
       bytes += padded(frame.records().size());
@@ -338,7 +343,7 @@ final class SegmentFile implements AutoCloseable, Framing {
       int crc = Checksum.of(buffer, at + FRAME_HEADER_BYTES, buffer.position());
       buffer.put(PADDING, 0, at + padded(length) - buffer.position());
       var header = new Header(at, length, frame.after(), frame.last(), frame.fencePosition(), crc);
-      put(at == 0 ? FRAME_MAGIC : JOINED_FRAME_MAGIC, header, buffer.position(at));
+      put(at == 0 && afterSync ? FRAME_MAGIC : JOINED_FRAME_MAGIC, header, buffer.position(at));
       buffer.position(at + padded(length));
     }
     file.write(buffer.flip(), position);
@@ -347,7 +352,7 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   /** Adds a frame at the end of a {@link #draft}, and returns the new end. */
   long append(Frame frame) {
-    write(List.of(frame), size(), new FrameBuffer());
+    write(List.of(frame), size(), true, new FrameBuffer());
     return size();
   }
 
@@ -371,6 +376,11 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   void sync() {
     file.sync();
+  }
+
+  /** See {@link Syncs#write}. */
+  void writeThrough(Syncs syncs, Runnable write, Runnable then) {
+    syncs.write(file, write, then);
   }
 
   LogDamagedException damagedAt(long position) {

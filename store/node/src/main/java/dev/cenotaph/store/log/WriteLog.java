@@ -144,7 +144,7 @@ public final class WriteLog implements AutoCloseable {
       checkTail();
       JsonFiles.upgrade(folder, History.FILE, History.class);
       JsonFiles.upgrade(folder, Lineage.FILE, Lineage.class);
-      appender = new Appender(segments, files, tail, env.sizes().segmentBytes(), env.preparer());
+      appender = new Appender(segments, files, tail, env);
       files.deleteAfter(tail.offset());
     }
   }
@@ -176,15 +176,28 @@ public final class WriteLog implements AutoCloseable {
 
   /** Durably starts an epoch, which must begin where the log ends. */
   public void enter(Lineage.Span epoch) {
-    checkArgument(epoch.after() == durableOffset(), "An epoch must begin at the log's end");
+    checkArgument(
+        epoch.after() == durableOffset() && epoch.after() == writtenOffset(),
+        "An epoch must begin at the log's synced end");
     var next = new History.Epoch(epoch.epochId(), epoch.after(), epoch.number());
     keep(history.then(next, segments.start()));
   }
 
   /** Syncs frames from the primary, which must continue the log within its newest epoch. */
   public void append(List<Frame> frames) {
-    checkArgument(frames.get(0).after() == durableOffset(), "Frames must continue the log");
-    appender().append(frames, () -> {});
+    append(frames, () -> {});
+    finishSyncs();
+  }
+
+  /** The same, but on a slow disk it returns first, and runs the step once they are synced. */
+  public void append(List<Frame> frames, Runnable synced) {
+    checkArgument(frames.get(0).after() == writtenOffset(), "Frames must continue the log");
+    appender().append(frames, stored -> {}, synced);
+  }
+
+  /** Returns once all that is written is synced. */
+  public void finishSyncs() {
+    appender().finishSyncs();
   }
 
   /** Says that no frame is expected soon. See {@link Appender#markSynced}. */
@@ -198,6 +211,7 @@ public final class WriteLog implements AutoCloseable {
    */
   public void cutBack(int epochsKept, long end) throws IOException {
     checkArgument(end >= committedOffset(), "A committed record must not be cut");
+    finishSyncs();
     while (history.epochs().size() > epochsKept) {
       cutFrames(history.newest().after());
       keep(history.withoutNewest());
@@ -294,6 +308,12 @@ public final class WriteLog implements AutoCloseable {
   public long durableOffset() {
     Appender current = appender;
     return current == null ? tail.offset() : current.offset();
+  }
+
+  /** The same as {@link #durableOffset}, but with the frames whose syncs are under way. */
+  public long writtenOffset() {
+    Appender current = appender;
+    return current == null ? tail.offset() : current.written();
   }
 
   /** The offset that the oldest record comes after. */

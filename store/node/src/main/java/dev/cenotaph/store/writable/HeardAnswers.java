@@ -61,16 +61,16 @@ final class HeardAnswers {
   /** Call it at a commit, before that commit's writes are answered. */
   synchronized void committed(LogMark end) {
     untold = true;
-    while (!ahead.isEmpty() && !isBeyond(ahead.element().end, end)) {
-      Ahead next = ahead.remove();
-      if (next.end.equals(end)) {
-        await(next.heard);
-      }
+    while (!ahead.isEmpty() && !reaches(ahead.element().end, end)) {
+      ahead.remove();
+    }
+    if (!ahead.isEmpty()) {
+      await(ahead.element().heard);
     }
   }
 
-  private static boolean isBeyond(LogMark one, LogMark other) {
-    return one.getEpochId() == other.getEpochId() && one.getOffset() > other.getOffset();
+  private static boolean reaches(LogMark one, LogMark other) {
+    return one.getEpochId() == other.getEpochId() && one.getOffset() >= other.getOffset();
   }
 
   private void await(CompletableFuture<Void> mark) {

@@ -89,8 +89,8 @@ final class LostWrites {
           String.format(
               Locale.ROOT,
               ("The authority knows of writes up to offset %d that may have been confirmed, and the"
-                  + " shard has gone on without the last of them. If two of its copies lost power"
-                  + " together and no disk was put back, none of those was confirmed. Otherwise have"
+                  + " shard has gone on without the last of them. If its primary lost power while"
+                  + " another copy stopped too, and no disk was put back, none of those was confirmed. Otherwise have"
                   + " the apps repeat their last writes. Restart this node to end the alert"),
               written.getWritten()));
     }

@@ -88,22 +88,29 @@ class GroupCommitTest {
   }
 
   @Test
-  void aRoundIsSentBeforeItsSyncAndRoundsThatWaitForTheDiskShareAFrame() {
+  void aRoundIsSentBeforeItsSyncAndRoundsThatWaitForTheDiskShareASyncAndThenAFrame() {
     round(put("a", 0), put("b", 5));
     round(put("c", Append.UNJUDGED));
     round(put("d", 6));
+    round(put("e", Append.UNJUDGED));
+    round(put("f", 7));
     writer.replicated(2);
-    assertThat(published).hasSize(1);
+    assertThat(published).hasSize(3);
     assertThat(answers).isEmpty();
 
     disk.pass(Duration.ZERO);
     round();
     disk.pass(Duration.ZERO);
-    round(put("e", Append.UNJUDGED));
+    round(put("g", Append.UNJUDGED));
 
     assertThat(published)
         .extracting(Frame::last, Frame::lowestFencePosition, Frame::fencePosition)
-        .containsExactly(tuple(2L, 0L, 5L), tuple(4L, 6L, 6L), tuple(5L, Long.MAX_VALUE, 6L));
+        .containsExactly(
+            tuple(2L, 0L, 5L),
+            tuple(3L, Long.MAX_VALUE, 5L),
+            tuple(4L, 6L, 6L),
+            tuple(6L, 7L, 7L),
+            tuple(7L, Long.MAX_VALUE, 7L));
     assertThat(syncs).isEqualTo(2);
     assertThat(answers).containsExactly("a", "b");
   }

@@ -95,6 +95,12 @@ final class SimPrimary implements SimRole {
     around = new SimCopyHost(world, process);
     trimmedTo = opened == null ? 0 : opened.startOffset();
     host.shard().ifPresent(shard -> disks.log.delaySyncs(logLoop, this::awaitDisk));
+    SimLoop aside = logLoop.process().loop("slow-sync");
+    disks.log.syncAsideOn(sync -> aside.schedule(syncTime(), sync));
+  }
+
+  private Duration syncTime() {
+    return host.ailments().slowLog ? world.between(50, 900) : world.between(0.1, 5);
   }
 
   /** A long wait inside another task's would slow that one's disk too, so it comes afterwards. */
@@ -102,7 +108,7 @@ final class SimPrimary implements SimRole {
     if (world.running() != logLoop) {
       return;
     }
-    Duration time = host.ailments().slowLog ? world.between(50, 900) : world.between(0.1, 5);
+    Duration time = syncTime();
     if (host.ailments().slowLog && world.anyTaskWaits()) {
       logLoop.pause(time);
     } else {

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -33,6 +35,7 @@ public final class SimDisk implements Disk {
     int syncsLeft = Integer.MAX_VALUE;
     SimLoop writer;
     Runnable delay;
+    Executor aside = Runnable::run;
   }
 
   private final Device device;
@@ -160,6 +163,11 @@ public final class SimDisk implements Disk {
     device.delay = delay;
   }
 
+  /** Says where and when the syncs run for which no loop waits. */
+  public void syncAsideOn(Executor aside) {
+    device.aside = aside;
+  }
+
   /** The present bytes of every file, in this folder and those inside it. */
   public Stream<byte[]> allContents() {
     return Stream.concat(
@@ -267,6 +275,23 @@ public final class SimDisk implements Disk {
     public void sync() {
       usePower();
       file.sync();
+    }
+
+    @Override
+    public SyncAside syncAside() {
+      return new SyncAside() {
+        @Override
+        public void start(Consumer<UncheckedIOException> ended) {
+          device.aside.execute(
+              () -> {
+                sync();
+                ended.accept(null);
+              });
+        }
+
+        @Override
+        public void cancel() {}
+      };
     }
 
     @Override
