@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * before. See journal/one-round-of-syncs.md. For that loop only.
  *
  * <p>While the disk is quick, the loop syncs each write itself, which wakes no other thread. While
- * it is slow, the loop only writes, and a few syncs run aside at even intervals. Writes count as
+ * it is slow, the loop only writes, and two syncs run aside at even intervals. Writes count as
  * synced in the order in which they were made.
  */
 public final class Syncs {
@@ -23,8 +23,11 @@ public final class Syncs {
 
   private static final long SLOW_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** So a write waits for up to a quarter of a sync before its own begins. */
-  private static final int MOST_UNDER_WAY = 4;
+  /**
+   * So a write waits for up to half a sync before its own begins. On a disk that serves one request
+   * at a time, more would only be in each other's way.
+   */
+  private static final int MOST_UNDER_WAY = 2;
 
   /** The writes that one sync aside is to cover. */
   private static final class Group {

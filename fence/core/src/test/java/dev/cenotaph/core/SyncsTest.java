@@ -52,7 +52,7 @@ class SyncsTest {
   }
 
   @Test
-  void onASlowDiskNoWriteWaitsMuchLongerThanOneSync() {
+  void onASlowDiskNoWriteWaitsLongerThanASyncAndAHalf() {
     slowDown();
     endsByItself = true;
     List<Long> waitsMs = new ArrayList<>();
@@ -63,16 +63,16 @@ class SyncsTest {
     }
     pass(200);
 
-    assertThat(waitsMs).hasSize(300).allSatisfy(ms -> assertThat(ms).isBetween(100L, 125L));
-    assertThat(aside.size()).isLessThanOrEqualTo(300 * 7 / 25 + 2);
+    assertThat(waitsMs).hasSize(300).allSatisfy(ms -> assertThat(ms).isBetween(100L, 150L));
+    assertThat(aside.size()).isLessThanOrEqualTo(300 * 7 / 50 + 2);
   }
 
   @Test
-  void aHungDiskIsGivenOnlyFourSyncs() {
+  void aHungDiskIsGivenOnlyTwoSyncs() {
     slowDown();
     LongStream.range(0, 100).forEach(i -> writeAndPass("w" + i));
 
-    assertThat(aside).hasSize(4);
+    assertThat(aside).hasSize(2);
     assertThat(synced).isEmpty();
   }
 
@@ -94,13 +94,13 @@ class SyncsTest {
     writeAndPass("a");
     writeAndPass("b");
     write("c");
-    write("d");
 
     end(1, null);
     end(0, EIO);
-    end(2, null);
+    pass(100);
 
     assertThat(failures).containsExactly(EIO);
+    assertThat(aside).hasSize(2);
     assertThat(synced).isEmpty();
     assertThat(unstarted).isZero();
   }
@@ -155,7 +155,7 @@ class SyncsTest {
 
   private void writeAndPass(String name) {
     write(name);
-    pass(30);
+    pass(60);
   }
 
   private void end(int number, UncheckedIOException failure) {

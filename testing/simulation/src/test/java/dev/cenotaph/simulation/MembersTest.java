@@ -108,8 +108,7 @@ class MembersTest {
     replaceTwoBehindTheBackOf(first.get(0));
     erase();
 
-    authorities.fences().allowRivals();
-    authorities.audit().allowRivals();
+    authorities.allowRivals();
     first.subList(1, 3).forEach(host -> host.forget(false, Duration.ZERO));
     isolate(sleeper, first.get(0), first.get(1), first.get(2));
 

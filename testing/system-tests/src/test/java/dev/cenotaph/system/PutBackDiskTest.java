@@ -3,7 +3,9 @@ package dev.cenotaph.system;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -19,6 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 class PutBackDiskTest {
   private static final List<String> NODES =
       List.of("ledger-0", "authority-0", "authority-1", "authority-2");
+
+  private static final List<String> COPIES = List.of("ledger-0", "ledger-1", "ledger-2");
+
+  /** An alert, or the stop of a shard whose record at the authority goes further. */
+  private static final String LOSS = "Writes (are|may be) lost|had confirmed writes";
 
   @TempDir Path dir;
 
@@ -52,6 +59,60 @@ class PutBackDiskTest {
                   assertThat(Files.readString(messages))
                       .containsAnyOf("The authority knows of confirmed writes", "may be lost"));
     }
+  }
+
+  @Test
+  void threeCopiesThatAreKilledUnderLoadRaiseNoAlertUnlessTheirDisksGoBack() throws Exception {
+    var ledger = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null).withCopies(3, 0);
+    try (TestCluster cluster = TestCluster.up(dir, new Topology(3, List.of(ledger)));
+        CenotaphClient client = cluster.client(cluster.tokens.writer())) {
+      try (SteadyWriter writer = new SteadyWriter(client.store("ledger"))) {
+        writer.awaitMore(100);
+        killAndStartCopies(cluster, () -> {});
+        writer.awaitMore(100);
+        writer.checkAllAreStored();
+      }
+      assertThat(messagesOfCopies(cluster)).doesNotContainPattern(LOSS);
+
+      for (String node : COPIES) {
+        Layout disk = Layout.of(cluster.layout.config(node));
+        soon()
+            .ignoreException(NoSuchFileException.class)
+            .untilAsserted(() -> copy(disk.writes(), dir.resolve(node + "-writes")));
+        copy(disk.auditSpool(), dir.resolve(node + "-spool"));
+      }
+      String primary = cluster.look("/v1/shards").items().get(0).get("primary").asText();
+      cluster.put(primary, "ann", 1, "lost").expect(200);
+      killAndStartCopies(
+          cluster,
+          () -> {
+            for (String node : COPIES) {
+              Layout disk = Layout.of(cluster.layout.config(node));
+              cluster.wipe(node);
+              copy(dir.resolve(node + "-writes"), disk.writes());
+              copy(dir.resolve(node + "-spool"), disk.auditSpool());
+            }
+          });
+
+      soon().untilAsserted(() -> assertThat(messagesOfCopies(cluster)).containsPattern(LOSS));
+    }
+  }
+
+  private static void killAndStartCopies(TestCluster cluster, Io.Action between)
+      throws IOException {
+    COPIES.parallelStream().forEach(node -> Io.run(cluster.node(node)::kill));
+    between.run();
+    for (String node : COPIES) {
+      cluster.node(node).start();
+    }
+  }
+
+  private static String messagesOfCopies(TestCluster cluster) throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (String node : COPIES) {
+      all.append(Files.readString(cluster.node(node).folder().messages()));
+    }
+    return all.toString();
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -118,6 +118,13 @@ public final class Authorities {
     observer.accept(view);
   }
 
+  /** See {@link RaftGroup#allowRivals}. A rival history has chains of its own. */
+  public void allowRivals() {
+    fences().allowRivals();
+    audit().allowRivals();
+    chains.allowRivals();
+  }
+
   Chains chains() {
     return chains;
   }

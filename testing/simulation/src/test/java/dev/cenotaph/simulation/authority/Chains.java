@@ -17,9 +17,14 @@ import java.util.Map;
 final class Chains {
   private final World world;
   private final Map<Log, List<String>> hashes = new EnumMap<>(Log.class);
+  private boolean rivalsAllowed;
 
   Chains(World world) {
     this.world = world;
+  }
+
+  void allowRivals() {
+    rivalsAllowed = true;
   }
 
   void forget() {
@@ -51,7 +56,7 @@ final class Chains {
         }
         position++;
         world.require(
-            entry.position() == position && known.get(position - 1).equals(hash),
+            entry.position() == position && (rivalsAllowed || known.get(position - 1).equals(hash)),
             Promise.ONE_AUDIT_CHAIN,
             "the %s log was different before at %s",
             log,
