@@ -158,10 +158,12 @@ class BorrowedValuesTest {
     try (var shard = new ThreeCopies(dir, KIND, NO_TRIMMING)) {
       TestNode primary = shard.primary();
       TestNode restored = shard.followers().get(0);
+      // The first write may have a segment to itself. Ann's row shares the next with those replayed.
+      primary.put("bob", 0, 3);
       primary.write("ann", "k", text(ANNS));
       restored.awaitCaughtUpWith(primary);
       restored.store().backup().get();
-      primary.put("bob", 0, 3);
+      primary.put("bob", 3, 8);
       restored.awaitCaughtUpWith(primary);
       shard.erased.add("ann");
       restored.store().scrub().get();
@@ -171,7 +173,7 @@ class BorrowedValuesTest {
       shard.start(restored);
       restored.awaitCaughtUpWith(primary);
 
-      assertThat(keysIn(restored)).isEqualTo(keys(0, 3));
+      assertThat(keysIn(restored)).isEqualTo(keys(0, 8));
       assertThat(filesWith(restored.layout().writes(), ANNS)).isNotEmpty();
       assertThat(filesWith(restored.layout().data(), ANNS)).isEmpty();
     }
