@@ -55,7 +55,7 @@ Files grow by 1,845 bytes a write. So by arithmetic this disk sustains 270,000 w
 | Direct I/O | Not built. Overwriting is the gain, and direct I/O adds little to it. Java aligns to 4 KiB, so it would not save the bytes above. Readers would lose the page cache, and every sync mark would be a write. |
 | `fallocate` | Not built. Java 17 has no call for it, and it is hardly better than appending. |
 | Trim the log sooner, so that a new cluster reuses too | Rejected. The last 1 GiB is what lets a follower or replica return without a reseed. |
-| The append log points into the write log's segments | Not built. By arithmetic it saves 175 to 335 bytes a write, or 10 to 18% of the new blocks. One bad block would then take a row from the data, its backups and the log together, and the log is what repairs the other two. The log may also be on another disk. |
+| The append log points into the write log's segments | [Built later](values-written-once.md), for three copies. By arithmetic it saves 175 to 335 bytes a write, or 10 to 18% of the new blocks. One bad block would then take a row from the data, its backups and the log together, and the log is what repairs the other two. The log may also be on another disk. |
 
 Nothing is trimmed until a log passes 1 GiB. In `main.json` at 200,000 writes/s that takes two minutes, so **reuse does little or
 nothing for a capacity run on a new cluster**. It is for every cluster that has run longer.
@@ -133,7 +133,7 @@ A blob of over 1 MiB was written to a side file of the log, and then copied into
 
 The engine now links to the side file, which leaves four writes. The objection in the table of options still holds for a shard with one copy, so that keeps its second write.
 With three copies, a node whose log and data are both damaged is rebuilt from another. The same reasoning would let the append log share the
-write log's segments, but only with three copies. That was not built.
+write log's segments, but only with three copies. [It now does](values-written-once.md).
 
 Both goals for large values were missed. These are single runs with three copies on a quiet machine, after the change, with 15 s of warm-up and 12 s measured. There was no run before it.
 

@@ -158,7 +158,8 @@ class BorrowedValuesTest {
     try (var shard = new ThreeCopies(dir, KIND, NO_TRIMMING)) {
       TestNode primary = shard.primary();
       TestNode restored = shard.followers().get(0);
-      // The first write may have a segment to itself. Ann's row shares the next with those replayed.
+      // The first write may have a segment to itself. Ann's row shares the next with those
+      // replayed.
       primary.put("bob", 0, 3);
       primary.write("ann", "k", text(ANNS));
       restored.awaitCaughtUpWith(primary);

@@ -30,6 +30,7 @@ class PurgedBytesTest {
           new StoreSpec("search", StoreKind.SEARCH, 1, null),
           new StoreSpec("queue", StoreKind.QUEUE, 1, null),
           new StoreSpec("ledger-copy", StoreKind.KEY_VALUE, 1, "ledger"),
+          new StoreSpec("warehouse-copy", StoreKind.APPEND_LOG, 1, "warehouse"),
           new StoreSpec("documents-copy", StoreKind.BLOB, 1, "documents"));
   private static final List<String> NODES = nodes(STORES.stream());
   private static final List<String> PRIMARIES =
@@ -40,6 +41,9 @@ class PurgedBytesTest {
   private static final String GONE = "markerofgone";
 
   private static final String KEPT = "markerofkept";
+
+  /** Makes a value long enough for a replica's engine to borrow. */
+  private static final String PADDING = " and so on".repeat(60);
 
   private TestCluster cluster;
 
@@ -55,7 +59,9 @@ class PurgedBytesTest {
       assertThat(holding(GONE))
           .anyMatch(file -> file.endsWith(".sst"))
           .anyMatch(file -> file.endsWith(".si"))
-          .anyMatch(file -> file.contains("MANIFEST"));
+          .anyMatch(file -> file.contains("MANIFEST"))
+          .anyMatch(file -> file.matches("nodes/warehouse-copy-0/data/.*/borrowed/.*"))
+          .anyMatch(file -> file.matches("nodes/warehouse-copy-0/backups/.*/borrowed/.*"));
 
       String id = cluster.erase("gone");
       cluster.awaitComplete(id);
@@ -89,8 +95,8 @@ class PurgedBytesTest {
   private void plant(int from) {
     for (String node : PRIMARIES) {
       for (int i = from; i < from + ROWS; i++) {
-        put(node, "gone", GONE + "key" + i, "the " + GONE + "value" + i).expect(200);
-        put(node, "kept", KEPT + "key" + i, "the " + KEPT + "value" + i).expect(200);
+        put(node, "gone", GONE + "key" + i, "the " + GONE + "value" + i + PADDING).expect(200);
+        put(node, "kept", KEPT + "key" + i, "the " + KEPT + "value" + i + PADDING).expect(200);
       }
     }
     NODES.forEach(node -> cluster.awaitCount(node, "kept", from + ROWS));
