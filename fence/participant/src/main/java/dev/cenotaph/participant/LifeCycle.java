@@ -72,6 +72,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private Standing standing = Standing.CURRENT;
   private boolean opened;
   private long busyAt;
+  private long ticks;
+  private boolean ticking;
+  private boolean resting;
   private volatile Condition condition = Condition.STARTING;
   private volatile Status status = new Status(Condition.STARTING, 0, 0, 0, 0);
 
@@ -346,10 +349,32 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     advance();
   }
 
+  private void scheduleTick() {
+    long number = ++ticks;
+    parts.loop.onNextBeat(
+        resting ? RESTING_TICK : TICK,
+        () -> {
+          if (number == ticks) {
+            tick();
+          }
+        });
+  }
+
+  /** For a round that someone waits for, which a tick must repeat if it is lost. */
+  private void stopResting() {
+    busyAt = parts.loop.nanos();
+    if (resting) {
+      resting = false;
+      scheduleTick();
+    }
+  }
+
   private void tick() {
-    boolean resting = mayRest();
-    parts.loop.onNextBeat(resting ? RESTING_TICK : TICK, this::tick);
+    resting = mayRest();
+    scheduleTick();
+    ticking = true;
     parts.barrier.tick(resting);
+    ticking = false;
     parts.divergence.tick();
     advance();
     parts.gate.expireTimedOut();
@@ -437,9 +462,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   @Override
   public int sending() {
-    int callers = parts.gate.roundStarting() + parts.relay.roundStarting();
-    busyAt = callers > 0 ? parts.loop.nanos() : busyAt;
-    return callers;
+    if (!ticking) {
+      stopResting();
+    }
+    return parts.gate.roundStarting() + parts.relay.roundStarting();
   }
 
   @Override

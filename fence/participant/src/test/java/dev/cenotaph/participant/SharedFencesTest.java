@@ -110,6 +110,20 @@ class SharedFencesTest {
     assertThat(read).isCompletedWithValue(Long.MAX_VALUE);
   }
 
+  @Test
+  void aCallerOfARestingCopyHasALostRoundRepeatedSoon() {
+    loop.pass(Duration.ofMillis(5050));
+    ScriptedAuthority link = links.get(0);
+    Arrays.fill(link.silent, true);
+    CompletableFuture<Long> read = readLast(copies.get(0));
+    loop.pass(Duration.ofMillis(30));
+
+    Arrays.fill(link.silent, false);
+    loop.pass(Duration.ofMillis(100));
+
+    assertThat(read).isCompleted();
+  }
+
   private void eraseBurst() {
     for (int i = 1; i <= BURST; i++) {
       links.get(0).fence("s" + i);

@@ -54,6 +54,9 @@ public final class Witness {
     private final Supplier<Condition> condition;
     private volatile String trouble = "";
 
+    /** The grouping whose calls speak for it. Only for the loop. */
+    private long calledIn = -1;
+
     private Seat(Identity identity, long bootId, Supplier<Condition> condition) {
       this.identity = identity;
       this.bootId = bootId;
@@ -141,15 +144,19 @@ public final class Witness {
     }
   }
 
-  /** Gives up the open calls, and makes those that today's copies, members and level need. */
+  /** Makes the calls that today's copies, members and level need, in place of any others. */
   private void regroup() {
     regrouping.set(false);
-    grouping++;
+    boolean nowTogether = atLevel6.getAsBoolean();
+    if (nowTogether || together || membersVersion != link.membersVersion()) {
+      grouping++;
+    }
     membersVersion = link.membersVersion();
-    together = atLevel6.getAsBoolean();
-    List<Seat> all = List.copyOf(seats.values());
+    together = nowTogether;
+    List<Seat> silent = seats.values().stream().filter(seat -> seat.calledIn != grouping).toList();
+    silent.forEach(seat -> seat.calledIn = grouping);
     List<List<Seat>> groups =
-        together && !all.isEmpty() ? List.of(all) : all.stream().map(List::of).toList();
+        together && !silent.isEmpty() ? List.of(silent) : silent.stream().map(List::of).toList();
     for (List<Seat> group : groups) {
       for (int member = 0; member < link.members(); member++) {
         new Call(member, group).ask();
@@ -218,7 +225,7 @@ public final class Witness {
 
     void ask() {
       long call = ++calls;
-      if (madeIn != grouping) {
+      if (madeIn != grouping || (!together && !first.equals(seats.get(first.identity.shard())))) {
         return;
       }
       // The link may have no other caller that would tell it of a new member list.
