@@ -1,7 +1,9 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.maintenance.FreshFences;
 import dev.cenotaph.participant.maintenance.Lapses;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.maintenance.MaintenanceContext;
@@ -15,6 +17,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -41,6 +44,17 @@ record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) implement
   /** Goes on from the progress that came with the data, once the authority has the incarnation. */
   static CopySaga resume(
       Wiring node, Environment env, Setting copy, Positions own, StartReply record) {
+    return resume(node.fences, new FreshFences(node.barrier, node.loop), env, copy, own, record);
+  }
+
+  /** The same on any loop, given a way back to it from a {@link FreshFences}. */
+  static CopySaga resume(
+      FenceLog fences,
+      Executor freshFences,
+      Environment env,
+      Setting copy,
+      Positions own,
+      StartReply record) {
     Receipts receipts =
         new Receipts(
             copy.tools.engineWorker().home(),
@@ -49,15 +63,14 @@ record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) implement
             incarnation(copy.identity, record),
             Positions.from(record.getConfirmed()),
             copy.answered);
-    Saga saga =
-        new Saga(copy.identity, node.fences, copy.tools, receipts, copy.loops, copy.changed);
+    Saga saga = new Saga(copy.identity, fences, copy.tools, receipts, copy.loops, copy.changed);
     saga.resume(own, record);
     Lapses lapses = new Lapses(receipts, saga, env.metrics());
     MaintenanceContext context =
         new MaintenanceContext(
             copy.identity,
-            node.fences,
-            node.barrier,
+            fences,
+            freshFences,
             copy.tools,
             receipts,
             lapses,

@@ -4,10 +4,10 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.ClosableLoop;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.maintenance.FreshFences;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.SweepPass;
-import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.Standing;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a {@link Guest}. It commits its start under the guest's own name, and then
- * runs the same saga and maintenance as any node, on the host's fences. Gate loop only.
+ * runs the same saga and maintenance as any node, on the host's fences. Any thread may call its
+ * public methods, and the rest are for the sagas' loop.
  *
  * <p>An incarnation whose store could not be taken over is <em>blind</em>. It does not know the
  * store's progress, so it takes the authority's word for it, and can only report failures.
@@ -37,6 +38,10 @@ public final class GuestSaga {
   private final Guest guest;
   private final SweepPass.Tools tools;
   private final ClosableLoop loop;
+
+  /** Where it uses the link and the barrier. */
+  private final ClosableLoop gate;
+
   private final AuthorityCalls calls;
   private final KeptHistory history;
   private final long bootId;
@@ -52,10 +57,11 @@ public final class GuestSaga {
     this.blind = blind;
     bootId = env.random().nextLong();
     var storage = new Participant.Storage(guest.engine(), guest.verifier(), null);
-    loop = new ClosableLoop(node.loop);
+    loop = new ClosableLoop(host.sagas);
+    gate = new ClosableLoop(node.loop);
     history = new KeptHistory(loop);
     int members = env.link().members();
-    calls = new AuthorityCalls(loop, env.link(), env.random().nextInt(members));
+    calls = new AuthorityCalls(gate, env.link(), env.random().nextInt(members));
     tools =
         node.toolsFor(
             guest.identity(),
@@ -67,6 +73,10 @@ public final class GuestSaga {
 
   void start() {
     guest.announceWith(this::announce);
+    loop.execute(this::introduce);
+  }
+
+  private void introduce() {
     if (!readsProgress()) {
       incarnate(introduction().setBlind(true).build());
     } else {
@@ -86,7 +96,7 @@ public final class GuestSaga {
   /** It is called on the store's own loops. */
   private Set<Long> announce(StoreCalls said) throws IOException {
     CompletableFuture<ReceiptReply> reply = new CompletableFuture<>();
-    node.loop.execute(
+    host.sagas.execute(
         () -> {
           if (work == null || ended()) {
             reply.cancel(false);
@@ -113,26 +123,25 @@ public final class GuestSaga {
     return loop.closed();
   }
 
-  /** The fence log entries that it has yet to deal with. */
-  public long backlog() {
-    return work == null ? node.fences.position() : work.saga().backlog();
-  }
-
   /**
    * Ends it once the authority has its counts of rows, so that the next incarnation can use them.
    */
   public void stop() {
-    if (work == null || blind) {
-      end();
-    } else {
-      work.saga().stop(this::end);
-    }
+    loop.execute(
+        () -> {
+          if (work == null || blind) {
+            end();
+          } else {
+            work.saga().stop(this::end);
+          }
+        });
   }
 
   /** Ends it now. A call to the store that is under way goes on, and its result is dropped. */
   public void end() {
     loop.close();
-    announcements.forEach(waiting -> waiting.cancel(false));
+    gate.close();
+    host.sagas.execute(() -> announcements.forEach(waiting -> waiting.cancel(false)));
     host.forget(this);
   }
 
@@ -148,16 +157,19 @@ public final class GuestSaga {
   }
 
   private void incarnate(StartRequest request) {
-    calls.call(
-        member -> env.link().start(member, request),
-        reply -> {
-          switch (reply.getStanding()) {
-            case CURRENT -> inherit(reply, () -> resume(request, reply));
-            case SUPERSEDED ->
-                replace(request.toBuilder().setReplaces(reply.getIncarnation()).build());
-            default -> end();
-          }
-        });
+    gate.execute(
+        () ->
+            calls.call(
+                member -> env.link().start(member, request),
+                reply -> loop.execute(() -> started(request, reply))));
+  }
+
+  private void started(StartRequest request, StartReply reply) {
+    switch (reply.getStanding()) {
+      case CURRENT -> inherit(reply, () -> resume(request, reply));
+      case SUPERSEDED -> replace(request.toBuilder().setReplaces(reply.getIncarnation()).build());
+      default -> end();
+    }
   }
 
   /** One that has lost the store must not depose its successor, and show older progress than it. */
@@ -203,17 +215,23 @@ public final class GuestSaga {
             this::answered,
             this::advance);
     tools.counts().opened();
-    work = CopySaga.resume(node, env, setting, own, record);
+    work = CopySaga.resume(node.fences, this::withFreshFences, env, setting, own, record);
     history.begin(work.receipts());
     work.maintenance().share(host.patrols);
     work.saga()
-        .limit(() -> Math.min(host.horizon(), guest.horizon()), host.passes, guest.joinedAt());
+        .limit(
+            () -> Math.min(host.sweepsThrough(), guest.horizon()), host.passes, guest.joinedAt());
     if (guest.horizon() < Long.MAX_VALUE) {
       // It may need days for the erasures from before it joined, and must be patrolled meanwhile.
       work.saga().excuse(work.saga().quarantine().minus(confirmed));
     }
-    guest.begin(ProgressMark.withoutAny(confirmed));
+    // Its owner ends it on that loop, so it cannot begin after its end.
+    gate.execute(() -> guest.begin(ProgressMark.withoutAny(confirmed)));
     tick();
+  }
+
+  private void withFreshFences(Runnable task) {
+    gate.execute(() -> new FreshFences(node.barrier, gate).execute(() -> loop.execute(task)));
   }
 
   private void answered(Standing standing) {
@@ -221,12 +239,6 @@ public final class GuestSaga {
       end();
     }
     advance();
-  }
-
-  void fetched(List<Fence> fresh) {
-    if (work != null) {
-      work.saga().fetched(fresh);
-    }
   }
 
   void advance() {

@@ -9,13 +9,12 @@ import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.participant.maintenance.PatrolBudget;
 import dev.cenotaph.participant.saga.PassPace;
 import dev.cenotaph.protocol.v1.Directives;
-import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -24,6 +23,8 @@ import java.util.function.Predicate;
  * {@link Guest} has its own incarnation, saga and receipts, which cost no thread and no copy of the
  * fences. Only for the gate's {@link #loop}, except where it says otherwise.
  *
+ * <p>The guests run on a loop of their own, so that no write waits behind hundreds of sagas.
+ *
  * <p>Several hosts may judge one guest's writes. So a guest's saga goes only as far as the {@link
  * #horizon}, and once it sweeps a subject, every host refuses that subject's writes.
  */
@@ -31,28 +32,41 @@ public final class Host {
   /** A guest's timers are coarse, and there may be hundreds of guests. */
   private static final int NODE_TICKS_PER_TICK = 4;
 
+  final Loop sagas;
   final PassPace passes;
   final PatrolBudget patrols;
   final ReceiptBatches receipts;
   private final GuardReports guards;
   private final Wiring node;
   private final Environment env;
-  private final Set<GuestSaga> guests = new LinkedHashSet<>();
+  private final Set<GuestSaga> guests = new CopyOnWriteArraySet<>();
   private Consumer<Directives> listener = directives -> {};
   private Runnable beforeSweeps = () -> {};
   private Directives directives = Directives.getDefaultInstance();
   private volatile long horizon;
   private volatile StampClock stamps = StampClock.NONE;
-  private boolean serving;
+  private volatile boolean serving;
   private long ticks;
+
+  /** The horizon, once the directives that came with it have been heard. */
+  private volatile long offered;
+
+  /** The same, for the sagas' loop. Whatever directives it reads afterwards are no older. */
+  private long sweepsThrough;
+
+  private final Runnable advanceGuests;
+  private final Runnable tickGuests;
 
   Host(Wiring node, Environment env) {
     this.node = node;
     this.env = env;
-    passes = new PassPace(node.loop);
-    patrols = new PatrolBudget(node.loop);
+    sagas = env.loops().apply("sagas");
+    advanceGuests = forEachGuest(GuestSaga::advance);
+    tickGuests = forEachGuest(GuestSaga::tick);
+    passes = new PassPace(sagas);
+    patrols = new PatrolBudget(sagas);
     guards = new GuardReports(env.link(), node.calls);
-    receipts = new ReceiptBatches(node.loop, env.link(), node.calls, guests::size);
+    receipts = new ReceiptBatches(sagas, node.loop, env.link(), node.calls, guests::size);
     node.barrier.followMajority();
   }
 
@@ -129,17 +143,32 @@ public final class Host {
     return serving;
   }
 
+  /** Only for the sagas' loop. */
+  long sweepsThrough() {
+    return sweepsThrough;
+  }
+
+  /** Gives a trigger that queues the step for every guest, unless it is queued already. */
+  private Runnable forEachGuest(Consumer<GuestSaga> step) {
+    AtomicBoolean queued = new AtomicBoolean();
+    return () -> {
+      if (!queued.getAndSet(true)) {
+        sagas.execute(
+            () -> {
+              queued.set(false);
+              sweepsThrough = offered;
+              guests.forEach(step);
+            });
+      }
+    };
+  }
+
   void forget(GuestSaga saga) {
     guests.remove(saga);
   }
 
   /** The guests' sagas, as the node's life cycle drives them. */
   final class Work implements NodeWork {
-    @Override
-    public void fetched(List<Fence> fresh) {
-      guests.forEach(guest -> guest.fetched(fresh));
-    }
-
     /**
      * Barriers pass hundreds of times a second, so the guests hear only of those that bring news.
      */
@@ -157,14 +186,15 @@ public final class Host {
       }
       if (news) {
         beforeSweeps.run();
-        List.copyOf(guests).forEach(GuestSaga::advance);
+        offered = horizon;
+        advanceGuests.run();
       }
     }
 
     @Override
     public void tick(boolean nowServing, Directives latest) {
       if (++ticks % NODE_TICKS_PER_TICK == 0) {
-        List.copyOf(guests).forEach(GuestSaga::tick);
+        tickGuests.run();
       }
     }
 
@@ -173,7 +203,7 @@ public final class Host {
      */
     @Override
     public void rejoin(StartReply record, Incarnation self) {
-      List.copyOf(guests).forEach(GuestSaga::end);
+      guests.forEach(GuestSaga::end);
     }
   }
 }

@@ -17,20 +17,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostTest extends Scenario {
+  private Duration sagasLag = Duration.ZERO;
+
   /** Its tasks wait, as if for a store, and take none of the host's time. */
-  private record SlowLoop(Loop loop, Duration delay) implements Loop {
+  private record SlowLoop(Loop loop, Supplier<Duration> delay) implements Loop {
     @Override
     public void execute(Runnable task) {
-      loop.schedule(delay, task);
+      loop.schedule(delay.get(), task);
     }
 
     @Override
     public void schedule(Duration after, Runnable task) {
-      loop.schedule(after.plus(delay), task);
+      loop.schedule(after.plus(delay.get()), task);
     }
 
     @Override
@@ -105,7 +108,7 @@ class HostTest extends Scenario {
 
     @Override
     public Loop engineLoop() {
-      return new SlowLoop(loop, callTime);
+      return new SlowLoop(loop, () -> callTime);
     }
 
     @Override
@@ -144,7 +147,7 @@ class HostTest extends Scenario {
     loop = new ManualLoop();
     Environment env =
         new Environment(
-            name -> loop,
+            name -> name.equals("sagas") ? new SlowLoop(loop, () -> sagasLag) : loop,
             loop,
             new FolderDisk(folder.resolve("fences")),
             new FolderDisk(folder.resolve("spool")),
@@ -217,6 +220,24 @@ class HostTest extends Scenario {
     pass(30);
 
     assertThat(confirmersOf(erasure)).containsExactly("quick-0");
+  }
+
+  @Test
+  void writesAreJudgedWhileTheSagasAreBehind() {
+    Recorder guest = new Recorder("crm");
+    node.host().sweep(guest);
+    pass(1000);
+    sagasLag = Duration.ofSeconds(1);
+    Batch batch = new Batch(new Row("gone", 1), new Row("live", 1));
+
+    long erasure = authority.fence("gone");
+    node.host().gateFor(guest.identity, write -> false).accept(batch);
+    pass(100);
+
+    assertThat(batch.admitted).containsExactly(new Row("live", 1));
+    assertThat(guest.swept).isEmpty();
+    pass(30_000);
+    assertThat(confirmersOf(erasure)).containsExactly("crm-0");
   }
 
   @Test

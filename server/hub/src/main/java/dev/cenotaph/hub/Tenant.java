@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -298,7 +299,8 @@ final class Tenant {
           guards.follow(next.engine() instanceof Sweeper sweeper ? sweeper.guards() : null);
           saga = host.sweep(next);
           sweeping = true;
-          nextPollAt = host.loop().nanos() + POLL_NANOS;
+          // Stores that are taken together would otherwise all be polled in one tick.
+          nextPollAt = host.loop().nanos() + ThreadLocalRandom.current().nextLong(POLL_NANOS);
         });
   }
 

@@ -6,15 +6,14 @@ import java.time.Duration;
 /** A share of another loop that can be closed alone. It then drops its tasks, as a crash would. */
 public final class ClosableLoop implements Loop {
   private final Loop shared;
-  private boolean closed;
+  private volatile boolean closed;
 
   public ClosableLoop(Loop shared) {
     this.shared = shared;
   }
 
-  /** Only for the loop itself. */
+  /** Any thread may call. A task that is running goes on. */
   public void close() {
-    shared.checkOnLoop();
     closed = true;
   }
 

@@ -33,6 +33,7 @@ public final class ReceiptBatches {
   private record Waiting(ClosableLoop guest, Receipt receipt, Consumer<ReceiptReply> answered) {}
 
   private final Loop loop;
+  private final Loop gate;
   private final AuthorityLink link;
   private final AuthorityCalls calls;
   private final IntSupplier guests;
@@ -42,8 +43,11 @@ public final class ReceiptBatches {
   private boolean due;
   private boolean inFlight;
 
-  public ReceiptBatches(Loop loop, AuthorityLink link, AuthorityCalls calls, IntSupplier guests) {
+  /** The link and the calls belong to the {@code gate}'s loop. */
+  public ReceiptBatches(
+      Loop loop, Loop gate, AuthorityLink link, AuthorityCalls calls, IntSupplier guests) {
     this.loop = loop;
+    this.gate = gate;
     this.link = link;
     this.calls = calls;
     this.guests = guests;
@@ -89,13 +93,16 @@ public final class ReceiptBatches {
       due = !waiting.isEmpty();
     } while (due && bytes + waiting.element().receipt.getSerializedSize() <= BATCH_BYTES);
     inFlight = true;
-    calls.call(
-        member -> attempt(member, batch),
-        handOut -> {
-          inFlight = false;
-          handOut.run();
-          flush();
-        });
+    gate.execute(
+        () ->
+            calls.call(
+                member -> attempt(member, batch), handOut -> loop.execute(() -> ended(handOut))));
+  }
+
+  private void ended(Runnable handOut) {
+    inFlight = false;
+    handOut.run();
+    flush();
   }
 
   /**

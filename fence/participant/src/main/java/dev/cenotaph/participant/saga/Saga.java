@@ -67,6 +67,7 @@ public final class Saga {
   private Batches batches = new Batches.Free();
   private long incarnation;
   private boolean faulty;
+  private boolean hosted;
   private boolean halted;
   private long takenAt;
   private long stalledBy;
@@ -153,6 +154,7 @@ public final class Saga {
 
   /** Takes only the fences up to a position, and only in turn with other sagas. */
   public void limit(LongSupplier position, PassPace shared, long joinedAt) {
+    hosted = true;
     horizon = position;
     batches = new Batches.InTurn(shared, joinedAt, changed);
   }
@@ -305,7 +307,7 @@ public final class Saga {
       beganEmpty = false;
       takeWhatNoRowPredates();
     }
-    boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
+    boolean takeAll = hosted || quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
     if (taken.watermark() < (takeAll ? fences.position() : ownThrough)) {
       takeIfIdle(newest, () -> batches.forNewest(todo(), taken));
       takeIfIdle(backlog, () -> batches.forBacklog(todo(), inspections::batch));
