@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SyncsTest {
-  private static final UncheckedIOException EIO = new UncheckedIOException(new IOException("EIO"));
+  private final UncheckedIOException eio = new UncheckedIOException(new IOException("EIO"));
 
   private final ManualLoop loop = new ManualLoop();
   private final List<UncheckedIOException> failures = new ArrayList<>();
@@ -96,10 +96,10 @@ class SyncsTest {
     write("c");
 
     end(1, null);
-    end(0, EIO);
+    end(0, eio);
     pass(100);
 
-    assertThat(failures).containsExactly(EIO);
+    assertThat(failures).containsExactly(eio);
     assertThat(aside).hasSize(2);
     assertThat(synced).isEmpty();
     assertThat(unstarted).isZero();
