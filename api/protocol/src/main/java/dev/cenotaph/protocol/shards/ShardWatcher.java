@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.cenotaph.protocol.rpc.NetworkThread;
+import dev.cenotaph.protocol.v1.ChangedShards;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardsGrpc;
@@ -21,9 +22,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +85,7 @@ public final class ShardWatcher implements AutoCloseable {
       List<String> stores,
       Function<MemberList, List<ManagedChannel>> follow) {
     this.follow = follow;
-    request = WatchRequest.newBuilder().addAllStores(stores).build();
+    request = WatchRequest.newBuilder().addAllStores(stores).setTakesChanges(true).build();
     this.members = members;
     List<ManagedChannel> shuffled = new ArrayList<>(members);
     Collections.shuffle(shuffled);
@@ -206,6 +209,10 @@ public final class ShardWatcher implements AutoCloseable {
   private final class Watch extends ClientCall.Listener<ShardMapUpdate> {
     private final ManagedChannel member;
     private final ClientCall<WatchRequest, ShardMapUpdate> call;
+
+    /** Each store's map as this member has it, which may be behind. */
+    private final Map<String, StoreShards> told = new HashMap<>();
+
     private long pauseMs;
     private int silentIntervals;
     private @Nullable ScheduledHandle timer;
@@ -236,7 +243,10 @@ public final class ShardWatcher implements AutoCloseable {
             if (update.hasAuthority()) {
               meet(update.getAuthority());
             }
-            update.getStoresList().forEach(ShardWatcher.this::learn);
+            update.getStoresList().forEach(this::take);
+            for (ChangedShards changed : update.getChangedList()) {
+              take(MapChanges.apply(Objects.requireNonNull(told.get(changed.getStore())), changed));
+            }
             if (answered.add(member) && answered.size() >= majority()) {
               loaded.complete(null);
             }
@@ -252,6 +262,11 @@ public final class ShardWatcher implements AutoCloseable {
             }
             end();
           });
+    }
+
+    private void take(StoreShards map) {
+      told.put(map.getStore(), map);
+      learn(map);
     }
 
     private void tick() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.ChangedShards;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -66,6 +67,24 @@ class ShardWatcherTest {
     watcher.close();
     members.forEach(ManagedChannel::shutdownNow);
     servers.forEach(Server::shutdownNow);
+  }
+
+  @Test
+  void appliesAMembersChangesToThatMembersOwnMap() throws Exception {
+    Watch first = watches.take();
+    Watch second = watches.take();
+    first.send(store("new:1", 5, 1, 1));
+    heard.take();
+
+    StoreShards behind = store("old:1", 4, 1, 1);
+    second.send(behind);
+    ChangedShards changed = MapChanges.between(behind, store("old:1", 4, 1, 2)).orElseThrow();
+    second.updates.onNext(ShardMapUpdate.newBuilder().addChanged(changed).build());
+
+    assertThat(changed.getShardsMap()).containsOnlyKeys(2);
+    assertThat(heard.take()).isEqualTo(store("new:1", 5, 1, 2));
+    assertThat(MapChanges.between(behind, store("moved:1", 4, 1, 1))).isEmpty();
+    assertThat(MapChanges.between(behind, store("old:1", 4, 1, 1, 1))).isEmpty();
   }
 
   @Test

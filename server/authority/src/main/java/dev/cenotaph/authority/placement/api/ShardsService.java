@@ -14,7 +14,9 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.shards.MapChanges;
 import dev.cenotaph.protocol.v1.AuthorityMember;
+import dev.cenotaph.protocol.v1.ChangedShards;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardsGrpc;
@@ -24,10 +26,12 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -49,10 +53,15 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
   private static final class Watcher {
     final ServerCallStreamObserver<ShardMapUpdate> stream;
     final Predicate<String> wanted;
+    final boolean takesChanges;
     @Nullable Map<String, StoreShards> sent;
     long sentMembers;
 
-    Watcher(ServerCallStreamObserver<ShardMapUpdate> stream, Predicate<String> wanted) {
+    Watcher(
+        ServerCallStreamObserver<ShardMapUpdate> stream,
+        boolean takesChanges,
+        Predicate<String> wanted) {
+      this.takesChanges = takesChanges;
       this.stream = stream;
       this.wanted = wanted;
     }
@@ -71,6 +80,10 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
 
   /** Replaced on a change, in which an entry that is unchanged stays the same object. */
   private Map<String, StoreShards> stores = Map.of();
+
+  /** From each earlier entry that a watcher has to today's. Most watchers have the same one. */
+  private final IdentityHashMap<StoreShards, Optional<ChangedShards>> changes =
+      new IdentityHashMap<>();
 
   private long looks;
 
@@ -106,7 +119,9 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     Set<String> asked = Set.copyOf(request.getStoresList());
     Watcher watcher =
         new Watcher(
-            replies, store -> caller.mayUse(store) && (asked.isEmpty() || asked.contains(store)));
+            replies,
+            request.getTakesChanges(),
+            store -> caller.mayUse(store) && (asked.isEmpty() || asked.contains(store)));
     watcher.stream.setOnCancelHandler(() -> watchers.remove(watcher));
     watchers.add(watcher);
     loop.execute(() -> send(watcher, false));
@@ -144,6 +159,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
       fresh.put(store, now.equals(old) ? old : now);
     }
     stores = fresh;
+    changes.clear();
     watchers.forEach(watcher -> send(watcher, false));
   }
 
@@ -161,7 +177,10 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     stores.forEach(
         (store, now) -> {
           if (watcher.wanted.test(store) && (sent == null || sent.get(store) != now)) {
-            update.addStores(now);
+            StoreShards before = sent == null || !watcher.takesChanges ? null : sent.get(store);
+            Optional.ofNullable(before)
+                .flatMap(old -> changes.computeIfAbsent(old, first -> MapChanges.between(old, now)))
+                .ifPresentOrElse(update::addChanged, () -> update.addStores(now));
           }
         });
     if (newMembers) {
@@ -173,7 +192,10 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
           .filter(store -> store.retired() != null && watcher.wanted.test(store.name()))
           .forEach(store -> update.addRetired(store.name()));
     }
-    if (sent == null || heartbeat || newMembers || update.getStoresCount() > 0) {
+    if (sent == null
+        || heartbeat
+        || newMembers
+        || update.getStoresCount() + update.getChangedCount() > 0) {
       watcher.stream.onNext(update.build());
     }
   }

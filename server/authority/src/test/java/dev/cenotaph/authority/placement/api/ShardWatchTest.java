@@ -11,7 +11,10 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.ChangedShards;
 import dev.cenotaph.protocol.v1.NodeAddress;
+import dev.cenotaph.protocol.v1.ShardChange;
+import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.protocol.v1.WatchRequest;
@@ -19,6 +22,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,27 @@ class ShardWatchTest extends AuthorityFixture {
         .extracting(NodeAddress::getName)
         .containsExactly("search-0", "search-1", "search-2");
     assertThat(watcher.updates).filteredOn(update -> update.getStoresCount() == 0).hasSize(3);
+  }
+
+  @Test
+  void aWatcherThatTakesChangesIsSentOnlyTheShardWhoseStateHasChanged() {
+    Stream old = watch(AUDITOR, "ledger");
+    Stream current = new Stream();
+    service.watch(AUDITOR, WatchRequest.newBuilder().setTakesChanges(true).build(), current);
+    loop.pass(Duration.ZERO);
+
+    long version = old.entries().get(0).getShards(1).getVersion();
+    var stop = ShardChange.newBuilder().setVersion(version).setStoppedBecause("A test");
+    var request = ShardChangeRequest.newBuilder().setFrom(incarnation("ledger-1", 1));
+    answer(node(0).participants().changeShard(request.setChange(stop).build()));
+    loop.pass(Duration.ofMillis(100));
+
+    assertThat(old.stores()).containsExactly("ledger", "ledger");
+    assertThat(current.stores()).containsExactly("ledger", "search");
+    assertThat(current.updates.stream().flatMap(update -> update.getChangedList().stream()))
+        .singleElement()
+        .extracting(ChangedShards::getShardsMap)
+        .isEqualTo(Map.of(1, old.entries().get(1).getShards(1)));
   }
 
   @Test
