@@ -46,6 +46,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -162,7 +163,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     Throwable failure = null;
     for (Future<ShardCopy> copy : opening) {
       try {
-        add(Uninterruptibles.getUninterruptibly(copy));
+        add(Objects.requireNonNull(Uninterruptibles.getUninterruptibly(copy)));
       } catch (ExecutionException e) {
         failure = failure == null ? e.getCause() : failure;
       }
