@@ -313,8 +313,7 @@ class Service(Generic[Tx]):
         return bool(self._count(tx, subject) or self._retained(tx, subject))
 
     def _retained(self, tx: Tx, subject: str) -> list[Mapping[str, Any]]:
-        counted = [(one, int(one.count(tx, subject))) for one in self._kept]
-        return [{"table": one.table, "rows": rows, "why": one.why} for one, rows in counted if rows]
+        return [found for one in self._kept if (found := one.describe(tx, subject))]
 
     def _leave(self, tx: Tx, claims: Sequence[tuple[str, int]], fenced: bool) -> None:
         """A weaker store may have writers that keep no tally."""
@@ -348,8 +347,12 @@ class Service(Generic[Tx]):
         limit: int,
         targets: Sequence[tuple[str, int]],
         local: tuple[int, int] | None = None,
+        expiring: Collection[str] = (),
     ) -> Mapping[str, Any] | None:
-        """None if the mark is not the expected one. `local` has the epoch and `guarded`."""
+        """None if the mark is not the expected one. `local` has the epoch and `guarded`.
+
+        The `expiring` subjects also lose their kept rows that are due.
+        """
         sql = self._sql if self._local and local else None
         results = {}
         with self._database.transaction(Purpose.SWEEP) as tx:
@@ -361,7 +364,9 @@ class Service(Generic[Tx]):
             for index in sorted(range(len(targets)), key=lambda index: targets[index]):
                 if sql:
                     sql.stop_sharing(cast(Cursor, tx), targets[index][0])
-                results[index] = self._sweep(tx, *targets[index], limit)
+                results[index] = self._sweep(
+                    tx, *targets[index], limit, targets[index][0] in expiring
+                )
         if self._local and local and local[0] % 2 == 0 and not self._local.trust():
             self._local.look_soon()
         return {"results": [results[index] for index in range(len(targets))]}
@@ -374,11 +379,16 @@ class Service(Generic[Tx]):
                 self._database.lock_guard(tx, key)
                 self._database.set_guard(tx, key, number)
 
-    def _sweep(self, tx: Tx, subject: str, generation: int, limit: int) -> Mapping[str, Any]:
+    def _sweep(
+        self, tx: Tx, subject: str, generation: int, limit: int, expire: bool = False
+    ) -> Mapping[str, Any]:
         if self._database.lock_guard(tx, subject) > generation:
             return {"status": "done", "removed": 0}
         self._database.set_guard(tx, subject, generation)
         removed = self._delete(tx, subject, limit) if limit > 0 else 0
+        for kept in self._kept if expire else ():
+            if kept.delete_due and removed < limit:
+                removed += kept.delete_due(tx, subject, limit - removed)
         if generation % 2:
             # An operator has said which of a reopened subject's rows are to stay.
             self._tally.take(tx, subject, generation)

@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from datetime import date, datetime, timezone
+from typing import Any, Generic, TypeVar
 
 from .database import Table
 from .errors import CenotaphError
@@ -34,18 +35,40 @@ _BOOKKEEPING = {
 
 @dataclass(frozen=True)
 class Kept(Generic[Tx]):
-    """A table whose rows outlast an erasure, which stays partial while there are any.
+    """A table whose rows outlast an erasure, which is only settled while there are any.
 
     `why` goes on the certificate. `count(tx, subject)` counts the subject's rows in this table.
+
+    With the next two, a hub has the rows deleted when they fall due, unless a legal hold saves
+    them. `dates(tx, subject)` gives when the first and the last fall due, in UTC unless they have
+    a zone. `delete_due(tx, subject, limit)` deletes up to `limit` of those that are due now.
     """
 
     table: str
     why: str
     count: Callable[[Tx, str], int]
+    dates: Callable[[Tx, str], Sequence[date | str]] | None = None
+    delete_due: Callable[[Tx, str, int], int] | None = None
+
+    def describe(self, tx: Tx, subject: str) -> dict[str, Any] | None:
+        """None if the subject has no row here."""
+        if not (rows := int(self.count(tx, subject))):
+            return None
+        described = {"table": self.table, "rows": rows, "why": self.why}
+        if self.dates:
+            described["first_due"], described["until"] = map(_time, self.dates(tx, subject))
+        return described
 
     def __post_init__(self) -> None:
+        if (self.dates is None) != (self.delete_due is None):
+            raise ValueError("A kept table has both `dates` and `delete_due`, or neither")
         if not all(0 < len(text) <= 200 and text.isprintable() for text in (self.table, self.why)):
             raise ValueError("A kept table's name and reason have 1 to 200 printable characters")
+
+
+def _time(given: date | str) -> str:
+    time = datetime.fromisoformat(str(given).replace("Z", "+00:00"))
+    return time.replace(tzinfo=time.tzinfo or timezone.utc).isoformat()
 
 
 class UnlistedTables(CenotaphError):

@@ -130,7 +130,8 @@ def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
         given = body.get("local")
         local = None if given is None else (_number(given, "epoch"), _number(given, "guarded"))
         limit = _number(body, "limit")
-        results = service.answer_erase(expect, mark, progress, limit, targets, local)
+        expiring = {one["subject"] for one in body["targets"] if one.get("expire") is True}
+        results = service.answer_erase(expect, mark, progress, limit, targets, local, expiring)
         return (409, {"detail": "The mark is another"}) if results is None else (200, results)
     if call == "count":
         return 200, service.answer_count([_subject(s) for s in _field(body, "subjects", list)])

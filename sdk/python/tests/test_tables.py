@@ -56,19 +56,20 @@ def test_kept_rows_are_on_the_certificate_until_they_go(
         shop.write(ann)
         assert "1 row kept until its owner deletes" in cluster.run("erase", ann, "--dry-run")
         said = command("erase", ann, "--yes", "--wait", "--dir", cluster.dir, exit_code=7)
-        assert "partial until its kept rows are deleted" in said
+        assert "keeps rows until they are deleted" in said
         erasure = cluster.authority.erase(ann).id
         signed = cluster.authority.certificate(erasure)
         kept = {"store": name, "table": "ledger", "rows": 1, "why": "Tax law", "until": None}
-        assert (json.loads(signed)["state"], json.loads(signed)["retained"]) == ("partial", [kept])
+        assert (json.loads(signed)["state"], json.loads(signed)["retained"]) == ("settled", [kept])
         assert shop.stored(ann) == 0
         assert cluster.erase(unique("bo")).state == "complete"
+        command("hold", "place", ann, "--reason", "A court", "--dir", cluster.dir, exit_code=4)
         with pytest.raises(cenotaph.Problem, match="keeps rows"):
             cluster.authority.reopen(ann)
 
         execute(shop, "DELETE FROM ledger")
         recheck(cluster, ann)
-        assert cluster.authority.wait(erasure).state == "complete"
+        soon(lambda: cluster.authority.erasure(erasure).state == "complete")
         cluster.authority.reopen(ann)
         shop.write(ann, 3)
         assert cluster.authority.erasure(erasure).state == "complete"
@@ -88,7 +89,7 @@ def test_no_write_passes_kept_rows_off_as_new(
             shop.write(ann, 3)
         assert shop.service.read(ann, lambda tx: shop.count_kept(tx, ann)).value is None
         recheck(cluster, ann)
-        soon(lambda: cluster.authority.erasure(erasure).state == "partial")
+        soon(lambda: cluster.authority.erasure(erasure).details["retained"])
 
 
 def test_no_erasure_completes_beside_an_unlisted_table(

@@ -73,12 +73,15 @@ export interface Reading<T> {
   value: T | null;
 }
 
+/** With `expire`, the subject also loses its kept rows that are due. */
+type Target = Claim & { expire?: boolean };
+
 export interface EraseCall {
   expect: string;
   mark: string;
   progress: string;
   limit: number;
-  targets: Claim[];
+  targets: Target[];
   local?: { epoch: number; guarded: number };
 }
 
@@ -410,7 +413,10 @@ export class Service<Tx> {
     const retained = [];
     for (const kept of this.#kept) {
       const rows = Number((await kept.count(tx, subject)) ?? NaN);
-      if (rows !== 0) retained.push({ table: kept.table, rows, why: kept.why });
+      if (rows === 0) continue;
+      const dates = (await kept.dates?.(tx, subject))?.map((one) => one.toISOString());
+      const due = dates && { first_due: dates[0], until: dates[1] };
+      retained.push({ table: kept.table, rows, why: kept.why, ...due });
     }
     return retained;
   }
@@ -438,12 +444,15 @@ export class Service<Tx> {
     while ((await this.database.transaction("sweep", sweep)).status !== "done");
   }
 
-  async #sweep(tx: Tx, { subject, generation }: Claim, limit: number) {
+  async #sweep(tx: Tx, { subject, generation, expire }: Target, limit: number) {
     if ((await this.database.lockGuard(tx, subject)) > generation) {
       return { status: "done", removed: 0 };
     }
     await this.database.setGuard(tx, subject, generation);
-    const removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
+    let removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
+    for (const kept of expire ? this.#kept : []) {
+      if (removed < limit) removed += (await kept.deleteDue?.(tx, subject, limit - removed)) ?? 0;
+    }
     // An operator has said which of a reopened subject's rows are to stay.
     if (generation % 2 === 1) await this.#tally.take(tx, { subject, generation });
     return { status: removed < limit ? "done" : "more", removed };

@@ -39,7 +39,7 @@ const UNREAD = `
 
 type Table = { schema: string; name: string; visible: boolean };
 
-/** A table whose rows outlast an erasure, which stays partial while there are any. */
+/** A table whose rows outlast an erasure, which is only settled while there are any. */
 export interface Kept<Tx> {
   table: string;
 
@@ -48,6 +48,15 @@ export interface Kept<Tx> {
 
   /** Counts the subject's rows in this table. */
   count(tx: Tx, subject: string): Promise<number>;
+
+  /**
+   * When the subject's first and last rows fall due. With this and `deleteDue`, a hub has them
+   * deleted then, unless a legal hold saves them.
+   */
+  dates?(tx: Tx, subject: string): Promise<[first: Date, last: Date]>;
+
+  /** Deletes up to `limit` of the subject's rows that are due now, and gives how many. */
+  deleteDue?(tx: Tx, subject: string, limit: number): Promise<number>;
 }
 
 /** No count is given, since these tables may have rows of the subject. */
@@ -66,6 +75,9 @@ export function countable<Tx>(kept: readonly (Kept<Tx> | string)[]): Kept<Tx>[] 
   const described = kept.filter((one) => typeof one !== "string");
   if (!described.every(({ table, why }) => [table, why].every(isLabel))) {
     throw new RangeError("A kept table's name and reason have 1 to 200 printable characters");
+  }
+  if (described.some((one) => !one.dates !== !one.deleteDue)) {
+    throw new RangeError("A kept table has both `dates` and `deleteDue`, or neither");
   }
   if (described.length < kept.length) {
     console.warn("`kept` has a name alone. Give { table, why, count }, or erasures stay partial");

@@ -88,7 +88,11 @@ async function answerHub<Tx>(service: Service<Tx>, call: string, body: Fields): 
       targets: body
         .list("targets")
         .map((target) => new Fields(target))
-        .map((target) => ({ subject: target.subject(), generation: target.number("generation") })),
+        .map((target) => ({
+          subject: target.subject(),
+          generation: target.number("generation"),
+          expire: target.isTrue("expire"),
+        })),
       local: body.local(),
     });
     return results ? [200, results] : [409, { detail: "The mark is another" }];
@@ -206,6 +210,10 @@ class Fields {
     if (this.#json.local == null) return undefined;
     const local = new Fields(this.#json.local);
     return { epoch: local.number("epoch"), guarded: local.number("guarded") };
+  }
+
+  isTrue(name: string): boolean {
+    return this.#json[name] === true;
   }
 
   text(name: string): string {

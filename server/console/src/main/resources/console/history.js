@@ -45,7 +45,7 @@ export function timeline(erasure, trail) {
     .sort(([a], [b]) => Date.parse(a) - Date.parse(b))
     .map(([at, text]) => h("li", null, text, moment(at)));
   const waiting =
-    erasure.state === "partial" &&
+    erasure.pending_stores.length + erasure.retained.length > 0 &&
     h(
       "li",
       { class: "open" },

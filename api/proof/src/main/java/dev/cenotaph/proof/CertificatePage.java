@@ -36,12 +36,9 @@ public final class CertificatePage {
   private String whole() {
     text("title", "Certificate of erasure " + certificate.path("erasure_id").asText());
     html.append("<style>\n").append(style()).append("</style></head><body>\n");
-    String finished =
-        certificate.path("weaker_stores").isEmpty()
-            ? "Certificate of erasure"
-            : "Certificate of settled erasure";
-    text(
-        "h1", certificate.path("retained").isEmpty() ? finished : "Certificate of partial erasure");
+    boolean complete =
+        certificate.path("weaker_stores").isEmpty() && certificate.path("retained").isEmpty();
+    text("h1", complete ? "Certificate of erasure" : "Certificate of settled erasure");
     text("p", words.summary());
     words
         .cautions()

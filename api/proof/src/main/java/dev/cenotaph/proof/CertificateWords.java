@@ -36,7 +36,7 @@ public record CertificateWords(JsonNode certificate) {
     for (JsonNode kept : certificate.path("retained")) {
       cautions.add(
           say(
-              "The erasure is PARTIAL: %s keeps %s %s of %s, hidden, until %s. Reason: %s",
+              "The erasure is NOT complete: %s keeps %s %s of %s, hidden, until %s. Reason: %s",
               kept.path("store"),
               kept.path("rows"),
               kept.path("rows").asLong() == 1 ? "row" : "rows",

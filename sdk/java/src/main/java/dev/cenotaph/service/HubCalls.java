@@ -75,6 +75,11 @@ final class HubCalls {
         call.list("targets").stream()
             .map(one -> new Claim(one.subject(), one.number("generation")))
             .toList();
+    List<String> expiring =
+        call.list("targets").stream()
+            .filter(one -> one.json().path("expire").booleanValue())
+            .map(Fields::subject)
+            .toList();
     int limit = (int) Math.min(call.number("limit"), Integer.MAX_VALUE);
     Optional<Fields> local = call.optional("local");
     Answer answer =
@@ -97,7 +102,8 @@ final class HubCalls {
               Map<Claim, Rows.Removal> results = new LinkedHashMap<>();
               for (Claim target :
                   targets.stream().sorted(Comparator.comparing(Claim::subject)).toList()) {
-                results.put(target, rows.sweep(tx, target, limit));
+                results.put(
+                    target, rows.sweep(tx, target, limit, expiring.contains(target.subject())));
               }
               return Answer.ok(Map.of("results", targets.stream().map(results::get).toList()));
             });

@@ -150,6 +150,36 @@ class ServiceTest {
   }
 
   @Test
+  void keptRowsGoOnlyWhenAHubSaysSo() throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(Server.POSTGRESQL, gate.port())) {
+      shop.execute("INSERT INTO ledger VALUES ('due', 'ann'), ('later', 'ann')");
+      shop.erase(10, "ann");
+      Map<String, Object> ann = Map.of("subjects", List.of("ann"));
+      JsonNode kept = shop.call("count", ann).at("/results/0/retained/0");
+      assertThat(kept.path("rows").asInt()).isEqualTo(2);
+      assertThat(kept.path("until").asText()).isEqualTo("2040-01-01T00:00:00Z");
+
+      var target = Map.of("subject", "ann", "generation", 2, "expire", true);
+      String mark = shop.call("state", null).path("mark").asText();
+      shop.call(
+          "erase",
+          Map.of(
+              "expect",
+              mark,
+              "mark",
+              "next",
+              "progress",
+              "",
+              "limit",
+              10,
+              "targets",
+              List.of(target)));
+      assertThat(shop.call("count", ann).at("/results/0/retained/0/rows").asInt()).isOne();
+    }
+  }
+
+  @Test
   void aTableIsReadOnlyIfAStatementTakesRowsFromIt() {
     for (String query :
         List.of(

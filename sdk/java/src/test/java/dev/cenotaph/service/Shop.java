@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A service with two tables and a ledger that it keeps, on any of the servers. */
-class Shop implements Tables<Connection>, TestRoutes, AutoCloseable {
+class Shop implements Tables<Connection>, Kept.Expiry<Connection>, TestRoutes, AutoCloseable {
   static final String TOKEN = "the-services-token";
 
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -77,7 +78,18 @@ class Shop implements Tables<Connection>, TestRoutes, AutoCloseable {
 
   @Override
   public List<Kept<Connection>> kept() {
-    return List.of(new Kept<>("ledger", "Tax law", (tx, one) -> rowsIn("ledger", tx, one)));
+    return List.of(new Kept<>("ledger", "Tax law", (tx, one) -> rowsIn("ledger", tx, one), this));
+  }
+
+  @Override
+  public Kept.Dates dates(Connection tx, String subject) {
+    return new Kept.Dates(
+        Instant.parse("2020-01-01T00:00:00Z"), Instant.parse("2040-01-01T00:00:00Z"));
+  }
+
+  @Override
+  public long deleteDue(Connection tx, String subject, int limit) throws SQLException {
+    return Database.update(tx, "DELETE FROM ledger WHERE customer = ? AND id = 'due'", subject);
   }
 
   @Override

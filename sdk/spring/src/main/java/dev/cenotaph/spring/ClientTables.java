@@ -56,8 +56,24 @@ record ClientTables(Tables<JdbcClient> tables) implements Tables<Connection> {
   }
 
   private static Kept<Connection> onConnection(Kept<JdbcClient> kept) {
+    Kept.Expiry<JdbcClient> expiry = kept.expiry();
     return new Kept<>(
-        kept.table(), kept.why(), (tx, subject) -> kept.count().run(client(tx), subject));
+        kept.table(),
+        kept.why(),
+        (tx, subject) -> kept.count().run(client(tx), subject),
+        expiry == null ? null : new ClientExpiry(expiry));
+  }
+
+  private record ClientExpiry(Kept.Expiry<JdbcClient> expiry) implements Kept.Expiry<Connection> {
+    @Override
+    public Kept.Dates dates(Connection tx, String subject) throws SQLException {
+      return expiry.dates(client(tx), subject);
+    }
+
+    @Override
+    public long deleteDue(Connection tx, String subject, int limit) throws SQLException {
+      return expiry.deleteDue(client(tx), subject, limit);
+    }
   }
 
   private static JdbcClient client(Connection tx) {

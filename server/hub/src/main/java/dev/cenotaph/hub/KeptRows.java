@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.Set;
 
 /**
- * One incarnation's reminders for the rows that a service keeps. A service gives no date for them,
- * so an erasure is due when a count disagrees with what the authority was told. The patrol counts
+ * One incarnation's reminders for the rows that a service keeps. Apart from its {@link Expiries},
+ * an erasure is due when a count disagrees with what the authority was told. The patrol counts
  * every erasure, so nothing here need outlast the incarnation. Thread-safe.
  */
 final class KeptRows {

@@ -56,7 +56,8 @@ record ServiceInspector(
             .setTable(kept.table())
             .setRows(kept.rows())
             .setWhy(kept.why())
-            .setFirstDueMs(epochMillis.getAsLong() + LOOK_AGAIN.toMillis());
+            .setUntilMs(kept.untilMs())
+            .setFirstDueMs(lookAgainAtMs(found.erasure(), kept));
       }
       // A reopened subject's links are new, and say nothing of its erasure.
       if (directory && found.erasure().reopenedAt() == 0) {
@@ -67,6 +68,13 @@ record ServiceInspector(
     return findings;
   }
 
+  /** The sweeper minds the dates itself. A time that has passed makes the erasure partial. */
+  private long lookAgainAtMs(Erased erasure, ReadableStore.Kept kept) {
+    return kept.firstDueMs() > 0 && sweeper.expiries().isStuck(erasure.position())
+        ? kept.firstDueMs()
+        : epochMillis.getAsLong() + LOOK_AGAIN.toMillis();
+  }
+
   static List<String> live(ReadableStore.Count count, FenceLog fences) {
     return count.storedAs().stream()
         .filter(other -> !Generations.isTombstone(fences.generation(other)))
@@ -75,7 +83,7 @@ record ServiceInspector(
 
   @Override
   public Survey survey() {
-    return Survey.newBuilder().addAllFaults(faults.get()).build();
+    return Survey.newBuilder().setNowMs(epochMillis.getAsLong()).addAllFaults(faults.get()).build();
   }
 
   /** A hub's previews need no incarnation, so {@link StoreReads} gives them. */

@@ -82,6 +82,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
   private final LongSweeps longSweeps = new LongSweeps();
   private final Turns turns = new Turns();
   private final KeptRows keptRows = new KeptRows();
+  private final Expiries expiries = new Expiries(System::currentTimeMillis);
 
   Sweeper(Setting setting, MarkedStore store) {
     this.setting = setting;
@@ -163,7 +164,11 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
 
   @Override
   public Positions due(long throughMs, int limit) {
-    return keptRows.due(limit);
+    return keptRows.due(limit).plus(expiries.due(limit));
+  }
+
+  Expiries expiries() {
+    return expiries;
   }
 
   boolean hasSeenKeptRows() {
@@ -212,6 +217,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     }
     erase(kept, 0);
     Map<String, Long> removed = erase(old, limit);
+    expire(all, limit).forEach((subject, rows) -> removed.merge(subject, rows, Long::sum));
     ListMultimap<String, Target> asked = Multimaps.index(targets, Target::subject);
     List<Erased> ordered =
         all.stream()
@@ -233,6 +239,21 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
       answers.add(pause.isZero() ? Swept.ofCount(rows, limit) : Swept.waiting(rows, pause));
     }
     return answers;
+  }
+
+  /** Deletes the kept rows that are due, unless the authority knows of a hold on them. */
+  private Map<String, Long> expire(List<Erased> all, int limit) throws StoreFailure {
+    List<Erased> ripe = all.stream().filter(one -> expiries.isRipe(one.position())).toList();
+    Set<Long> held = turns.held(ripe);
+    Map<String, Long> removed =
+        erase(
+            ripe.stream()
+                .filter(one -> !held.contains(one.position()))
+                .map(one -> new GuardedStore.Target(one.subject(), one.tombstone(), true))
+                .toList(),
+            limit);
+    ripe.forEach(one -> expiries.tried(one.position(), !held.contains(one.position())));
+    return removed;
   }
 
   /**
@@ -399,7 +420,10 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
         throw new StoreFailure(
             "the subject's guard is above any generation that the subject has had");
       }
-      keptRows.counted(batch.get(i).position(), !keptOf(batch.get(i), counts.get(i)).isEmpty());
+      List<ReadableStore.Kept> kept = keptOf(batch.get(i), counts.get(i));
+      keptRows.counted(batch.get(i).position(), !kept.isEmpty());
+      // Nothing says that a reopened subject's kept rows are not its live ones.
+      expiries.counted(batch.get(i).position(), batch.get(i).reopenedAt() == 0 ? kept : List.of());
     }
     return counts;
   }

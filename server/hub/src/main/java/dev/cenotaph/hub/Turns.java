@@ -74,6 +74,12 @@ final class Turns {
         && announce(StoreCalls.newBuilder().addAsksToDelete(one.position())).isEmpty();
   }
 
+  /** The positions of those whose kept rows must stay though they are due, as under a hold. */
+  Set<Long> held(List<Erased> all) throws StoreFailure {
+    return announce(
+        StoreCalls.newBuilder().addAllAsksToExpire(Lists.transform(all, Erased::position)));
+  }
+
   /** Those that the directory may sweep now. The others get a pause. */
   List<Erased> ready(List<Erased> all) throws IOException {
     // No other store is asked about a reopened subject.

@@ -86,12 +86,12 @@ class StoreReportsTest {
 
     String soonDue = Instant.now().plus(Duration.ofDays(1)).toString();
     assertThat(cli(7, "erase", "ann", "--yes", "--wait", "--due", soonDue))
-        .contains("partial until its kept rows fall due", "bank keeps 1 row of checks");
-    JsonNode listed = get("/v1/erasures?state=partial&retained=true").at("/items/0");
+        .contains("keeps rows until they fall due", "bank keeps 1 row of checks");
+    JsonNode listed = get("/v1/erasures?state=settled&retained=true").at("/items/0");
     String id = listed.get("id").asText();
     JsonNode erasure = get("/v1/erasures/" + id);
     assertThat(erasure.get("subject").asText()).isEqualTo("ann");
-    assertThat(erasure.get("state").asText()).isEqualTo("partial");
+    assertThat(erasure.get("state").asText()).isEqualTo("settled");
     assertThat(erasure.get("retained")).isEqualTo(listed.get("retained"));
     assertThat(erasure.at("/retained/0/until").asText()).isEqualTo(LATER);
     assertThat(erasure.at("/stores/bank/verified_at").isNull()).isTrue();
@@ -99,18 +99,19 @@ class StoreReportsTest {
     assertThat(get("/v1/erasures?at_risk=true").get("items")).isEmpty();
     assertThat(get("/v1/erasures?state=complete").findValuesAsText("subject"))
         .doesNotContain("ann");
-    assertThat(get("/v1/erasures?state=partial").findValuesAsText("subject")).contains("ann");
+    assertThat(get("/v1/erasures?state=settled").findValuesAsText("subject")).contains("ann");
+    assertThat(get("/v1/erasures?state=partial").findValuesAsText("subject")).doesNotContain("ann");
     assertThat(get("/v1/erasures/counts").get("retained").asLong()).isOne();
     assertThat(cli(7, "recheck", "ann")).contains("kept until they fall due");
     assertThat(cluster.count(NODE, "ann")).isOne();
     assertThat(verify(id))
         .contains(
             "0 of 1 stores verified",
-            "PARTIAL: bank keeps 1 row of checks",
+            "NOT complete: bank keeps 1 row of checks",
             "checks (via accounts)",
             "accounts (direct)");
     assertThat(cluster.look("/v1/erasures/" + id + "/certificate?format=html").body())
-        .contains("partial erasure", "AML &lt;b&gt;")
+        .contains("settled erasure", "AML &lt;b&gt;")
         .doesNotContain("<b>records");
     receiver.awaitAccepted("erasure.retained", "ann");
     assertThat(receiver.of("erasure.completed", "ann")).isEmpty();
@@ -212,7 +213,7 @@ class StoreReportsTest {
 
       String id = cluster.erase("cy");
       browser.open(home + "/console/#/erasures/" + id);
-      browser.awaitText("Partial", "Keeps 1 row", KeepingStore.WHY, "Download JSON");
+      browser.awaitText("Settled", "Keeps 1 row", KeepingStore.WHY, "Download JSON");
       browser.screenshot("kept");
 
       bank.put(COPIES, "checks_old", 0);

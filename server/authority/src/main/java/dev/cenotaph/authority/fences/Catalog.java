@@ -284,7 +284,7 @@ public final class Catalog {
     return new Remainders(completion).summarise(erasure, duties);
   }
 
-  /** Whether a store keeps rows of this erasure, which stays partial until they have gone. */
+  /** Whether a store keeps rows of this erasure, which is only settled until they have gone. */
   public boolean isRetained(long id) {
     return completion.records().inspections().isRetained(id);
   }

@@ -58,6 +58,9 @@ public record HostedCalls(
       calls.getAsksToDeleteList().stream()
           .filter(at -> !reopened.letDelete(copy, at))
           .forEach(spared::add);
+      calls.getAsksToExpireList().stream()
+          .filter(at -> !stands(at) || isShielded(log.get(at).getSubject(), atMs))
+          .forEach(spared::add);
       calls.getNotCheckedList().stream()
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at, calls))
           .forEach(spared::add);

@@ -31,8 +31,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    *
    * @param unconfirmedStores stores that were retired without confirming, before or after the
    *     request, of whose data nothing is known
-   * @param state partial while any rows are retained, settled if there are weaker stores, and
-   *     otherwise complete
+   * @param state settled if any rows are retained or there are weaker stores, and otherwise
+   *     complete
    * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
    * @param longestLeasesMs of the stores that have ever trusted a clock
    * @param storesWithUnlistedDisks those of which a recovery may have forgotten a written-off disk
@@ -109,7 +109,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         unconfirmed.add(store.name());
       }
     }
-    String finished = erasure.getWeakerStoresCount() == 0 ? "complete" : "settled";
+    String finished =
+        erasure.getWeakerStoresCount() + retained.size() == 0 ? "complete" : "settled";
     return new Statement(
         clusterId,
         Long.toString(erasure.getId()),
@@ -129,7 +130,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         refusedWrites(erasure),
         reopening(erasure),
         BACKUPS_NOTE,
-        retained.isEmpty() ? finished : "partial",
+        finished,
         erasure.getWeakerStoresList(),
         retained,
         writtenOff,

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 final class Evidence {
   private final Sources sources;
   private final View followed;
+  private final List<Hold> ofKeptRows = new ArrayList<>();
   private final Map<String, Dossier> dossiers = new LinkedHashMap<>();
   private final List<Fence> extras = new ArrayList<>();
 
@@ -130,8 +131,23 @@ final class Evidence {
         .map(image -> image.view().controls().brakes().policy());
   }
 
-  /** The holds that have ended in the forks. They are kept for the record. */
-  Stream<Hold> endedHolds() {
+  /**
+   * The holds that decide no erasure. Those on kept rows stay in force, and those that have ended
+   * in the forks are kept for the record.
+   */
+  Stream<Hold> otherHolds() {
+    return Stream.concat(ofKeptRows.stream(), endedHolds());
+  }
+
+  private void add(Found<Hold> hold) {
+    if (hold.record().getOfKeptRows()) {
+      ofKeptRows.add(hold.record());
+    } else {
+      of(hold.record().getSubject()).holds.add(hold);
+    }
+  }
+
+  private Stream<Hold> endedHolds() {
     return sources.forks().stream()
         .map(fork -> fork.view().controls().holds())
         .flatMap(
@@ -160,7 +176,7 @@ final class Evidence {
     for (long number : book.numbers().active().stream().toArray()) {
       Hold hold = book.hold(number).orElseThrow();
       long generation = view.subject(hold.getSubject()).getGeneration();
-      of(hold.getSubject()).holds.add(new Found<>(hold, generation, image.name(), own));
+      add(new Found<>(hold, generation, image.name(), own));
     }
     for (long number : book.numbers().waiting().stream().toArray()) {
       HeldRequest request = book.request(number).orElseThrow();
@@ -213,7 +229,7 @@ final class Evidence {
     for (Tail.Entry placed : tail.entries("hold_placed")) {
       long number = Long.parseLong(placed.event().getDetailsOrThrow("hold_id"));
       Hold hold = HoldBook.inForce(book.hold(number).orElseThrow());
-      of(hold.getSubject()).holds.add(new Found<>(hold, placed.generation(), source, false));
+      add(new Found<>(hold, placed.generation(), source, false));
     }
     for (Tail.Entry saved :
         Iterables.concat(tail.entries("erasure_held"), tail.entries("erasure_delayed"))) {

@@ -99,7 +99,7 @@ final class Plan {
     Set<Identity> added =
         salvage.getHoldsList().stream().map(Identity::of).collect(toCollection(HashSet::new));
     evidence
-        .endedHolds()
+        .otherHolds()
         .filter(
             hold ->
                 !recordsOf(hold.getSubject()).contains(Identity.of(hold))

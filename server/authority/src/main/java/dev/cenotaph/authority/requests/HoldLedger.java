@@ -29,7 +29,8 @@ import java.util.stream.LongStream;
 
 /**
  * Applies legal holds. Holds and tombstones are decided in the same log, so whichever comes first
- * wins: a hold turns the erasure into a waiting request, and a tombstone refuses the hold.
+ * wins: a hold turns the erasure into a waiting request, and a tombstone refuses the hold unless
+ * that is for kept rows.
  */
 final class HoldLedger {
   static final int HOLDS_PER_SUBJECT = 100;
@@ -127,7 +128,7 @@ final class HoldLedger {
 
   Outcome.Builder place(Hold wanted, int maxHolds, Intent intent) {
     String subject = wanted.getSubject();
-    if (Generations.isTombstone(log.generation(subject))) {
+    if (Generations.isTombstone(log.generation(subject)) && !wanted.getOfKeptRows()) {
       return conflict("The subject is already erased, which cannot be undone; no hold was placed");
     }
     List<Hold> others = activeBySubject.get(subject);
@@ -194,7 +195,10 @@ final class HoldLedger {
    * already ended.
    */
   void overtaken(String subject, Intent intent, Brakes brakes) {
-    List.copyOf(activeBySubject.get(subject)).forEach(hold -> end(hold, false, intent, brakes));
+    activeBySubject.get(subject).stream()
+        .filter(hold -> !hold.getOfKeptRows())
+        .toList()
+        .forEach(hold -> end(hold, false, intent, brakes));
   }
 
   /**

@@ -155,6 +155,11 @@ public final class Participants {
           && replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)) {
         fitted.getObservationsBuilder(i).clearSweptBeforeLoss();
       }
+      // Below that level, no hold can be on an erased subject.
+      if (receipt.getObservations(i).getCalls().getAsksToExpireCount() > 0
+          && replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)) {
+        fitted.getObservationsBuilder(i).getCallsBuilder().clearAsksToExpire();
+      }
     }
     return fitted.build();
   }

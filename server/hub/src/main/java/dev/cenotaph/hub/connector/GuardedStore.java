@@ -21,7 +21,15 @@ public interface GuardedStore extends ReadableStore {
   /** The two numbers that a service keeps for its local fence. Both are 1 at first. */
   record Local(long epoch, long guarded) {}
 
-  record Target(String subject, long generation) {}
+  /** With {@code expire}, the subject's kept rows that are due go too. */
+  record Target(
+      String subject,
+      long generation,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expire) {
+    public Target(String subject, long generation) {
+      this(subject, generation, false);
+    }
+  }
 
   /** {@code limit} is the most rows to delete of each target, and 0 deletes none. */
   record Erase(

@@ -34,7 +34,12 @@ public interface ReadableStore {
   }
 
   /** One or more rows of a table. The texts go on certificates, so they hold no personal data. */
-  record Kept(String table, long rows, String why) {}
+  record Kept(String table, long rows, String why, long firstDueMs, long untilMs) {
+    /** For rows that their owner deletes, at no stated time. */
+    public Kept(String table, long rows, String why) {
+      this(table, rows, why, 0, 0);
+    }
+  }
 
   /** If {@code size} is more than the value has, all of it is read with {@link #part}. */
   record Item(String key, ByteString value, long size) {

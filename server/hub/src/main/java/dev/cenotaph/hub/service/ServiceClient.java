@@ -11,6 +11,8 @@ import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.StoreLevel;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
   private static final int PROTOCOL = 1;
   private static final int MOST_RESOLVED = 1000;
   private static final int MOST_KEPT_TABLES = 100;
+  private static final int LAST_YEAR = 9999;
   private static final int TABLES_NAMED = 5;
   private static final int UNLISTED_TABLES = 422;
   private static final Pattern LABEL = Pattern.compile("\\P{Cc}{1,200}");
@@ -145,11 +148,32 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
       long rows = one.number("rows");
       one.require(rows <= Integer.MAX_VALUE, "rows", "a likely number");
       if (rows > 0) {
-        kept.add(new Kept(label(one, "table"), rows, label(one, "why")));
+        long firstMs = time(one, "first_due");
+        long untilMs = time(one, "until");
+        one.require(
+            firstMs <= untilMs && (firstMs == 0) == (untilMs == 0),
+            "first_due",
+            "given with \"until\", and no later");
+        kept.add(new Kept(label(one, "table"), rows, label(one, "why"), firstMs, untilMs));
       }
     }
     result.require(kept.size() <= MOST_KEPT_TABLES, "retained", "at most 100 tables long");
     return kept;
+  }
+
+  /** 0 if there is none. */
+  private static long time(AnswerFields kept, String name) throws StoreFailure {
+    if (!kept.json().hasNonNull(name)) {
+      return 0;
+    }
+    OffsetDateTime time;
+    try {
+      time = OffsetDateTime.parse(kept.text(name));
+    } catch (DateTimeParseException e) {
+      time = OffsetDateTime.MAX;
+    }
+    kept.require(time.getYear() >= 0 && time.getYear() <= LAST_YEAR, name, "an RFC 3339 time");
+    return Math.max(1, time.toInstant().toEpochMilli());
   }
 
   private static String label(AnswerFields kept, String name) throws StoreFailure {

@@ -112,7 +112,7 @@ public final class ErasuresCommand extends ListCommand {
                   all.get("at_risk"),
                   all.path("retained").asLong() == 0
                       ? ""
-                      : " Of the partial, " + all.get("retained") + " wait only for kept rows."));
+                      : " Of the settled, " + all.get("retained") + " wait only for kept rows."));
     } else if (csv) {
       export("/v1/erasures" + filter);
     } else {

@@ -344,10 +344,10 @@ public final class EraseCommand extends ClusterCommand {
     if (waiting > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A waiting subject is not erased yet.");
     }
-    if (waits() && partial > retained.get()) {
+    if (waits() && partial > 0) {
       throw new Failure(Failure.Kind.PARTIAL, tally + " The cluster keeps retrying.");
     }
-    if (waits() && partial > 0) {
+    if (waits() && retained.get() > 0) {
       throw new Failure(
           Failure.Kind.RETAINED, tally + " Each completes once its kept rows are gone.");
     }

@@ -26,8 +26,8 @@ final class ErasureText {
             : "settled, with weaker evidence from " + String.join(", ", weakerStores);
     String kept =
         retained.valueStream().allMatch(rows -> rows.hasNonNull("until"))
-            ? "partial until its kept rows fall due"
-            : "partial until its kept rows are deleted";
+            ? "settled, and keeps rows until they fall due"
+            : "settled, and keeps rows until they are deleted";
     return "Erasure %s of %s is %s."
         .formatted(
             id,

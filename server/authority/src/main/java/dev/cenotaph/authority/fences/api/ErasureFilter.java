@@ -101,22 +101,22 @@ record ErasureFilter(
     if (state == State.COMPLETE) {
       return positions.minus(catalog.unconfirmed().byStores()).minus(catalog.weakened());
     }
-    if (state == State.SETTLED) {
-      return positions.minus(catalog.unconfirmed().byStores()).intersect(catalog.weakened());
-    }
-    if (atRisk || (state == State.PARTIAL && Boolean.FALSE.equals(retained))) {
+    if (atRisk || state == State.PARTIAL) {
       return positions.intersect(catalog.unsettled());
     }
     boolean onlyRetained = Boolean.TRUE.equals(retained);
     // A subject, a ticket or ids leave few enough to look at one by one.
-    if ((state != State.PARTIAL && !onlyRetained)
+    if ((state != State.SETTLED && !onlyRetained)
         || !subject.isEmpty()
         || !ticket.isEmpty()
         || ids != null) {
       return positions;
     }
     Positions kept = catalog.retained(positions.lowest(1).last(), positions.last(), most + 1);
-    return positions.intersect(onlyRetained ? kept : kept.plus(catalog.unsettled()));
+    return positions.intersect(
+        onlyRetained
+            ? kept
+            : kept.plus(catalog.weakened().minus(catalog.unconfirmed().byStores())));
   }
 
   boolean matches(State actual, boolean onlyKeptRows, long requestedAtMs, long dueAtMs) {

@@ -66,7 +66,7 @@ final class ErasureListing {
       List<RetainedView> retained,
       List<WrittenOffView> writtenOffDisks) {}
 
-  /** {@code retained} are those of the partial ones that wait only for kept rows. */
+  /** {@code retained} are those of the settled ones that wait only for kept rows. */
   record Counts(
       long partial,
       long settled,
@@ -130,8 +130,8 @@ final class ErasureListing {
     Bodies.write(
         context,
         new Counts(
-            partial.partial() + retained,
-            settled,
+            partial.partial(),
+            settled + retained,
             finished - settled,
             requests.waiting().size() - braked,
             braked,
@@ -170,8 +170,9 @@ final class ErasureListing {
     for (Entry entry : Lists.reverse(catalog.entries(stretch.intersect(left)))) {
       boolean pending = !catalog.isComplete(entry);
       boolean retained = !pending && catalog.isRetained(entry.id());
-      State finished = catalog.hasWeakerStore(entry.id()) ? State.SETTLED : State.COMPLETE;
-      State state = pending || retained ? State.PARTIAL : finished;
+      State finished =
+          retained || catalog.hasWeakerStore(entry.id()) ? State.SETTLED : State.COMPLETE;
+      State state = pending ? State.PARTIAL : finished;
       if (filter.matches(
           state, retained, catalog.requestedAtMs(entry), RequestTerms.dueAtMs(entry.intent()))) {
         if (items.size() == wanted) {

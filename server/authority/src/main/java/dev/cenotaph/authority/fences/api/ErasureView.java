@@ -87,10 +87,10 @@ public record ErasureView(
     CANCELLED;
 
     static State of(Erasure erasure) {
-      if (erasure.getPendingStoresCount() + erasure.getRetainedCount() > 0) {
+      if (erasure.getPendingStoresCount() > 0) {
         return PARTIAL;
       }
-      return erasure.getWeakerStoresCount() == 0 ? COMPLETE : SETTLED;
+      return erasure.getWeakerStoresCount() + erasure.getRetainedCount() == 0 ? COMPLETE : SETTLED;
     }
 
     /** {@code braked} has the requests that wait in a batch. */

@@ -84,7 +84,10 @@ public final class HoldRoutes {
             .build();
     boolean passed =
         request.expiresAt() != null && hold.getExpiresAtMs() <= System.currentTimeMillis();
-    Control.Builder place = Control.newBuilder().setPlace(hold);
+    KeptRowsHold kept =
+        Calls.await(controls.read(view -> KeptRowsHold.of(view, hold.getSubject())));
+    Control.Builder place =
+        Control.newBuilder().setPlace(hold.toBuilder().setOfKeptRows(kept.possible()));
     Requester caller = Calls.caller(context, request.literalIds());
     Outcome outcome;
     try {
@@ -94,13 +97,15 @@ public final class HoldRoutes {
     } catch (ConflictException e) {
       checkArgument(!PASSED.equals(e.getMessage()), PASSED);
       boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();
-      throw new Problem(409, e.getMessage()).with("reason", erased ? "erased" : "refused");
+      throw new Problem(409, e.getMessage() + kept.obstacle())
+          .with("reason", erased ? "erased" : "refused");
     }
     long number = outcome.getNumber();
     Calls.await(controls.confirmed(outcome, "Hold " + number));
     // A hold on a mistyped id leaves the real subject unprotected.
     ObjectNode placed = Json.MAPPER.valueToTree(find(number));
-    placed.putPOJO("warnings", previews.warningsIfAbsent(hold.getSubject()));
+    placed.putPOJO(
+        "warnings", kept.possible() ? List.of() : previews.warningsIfAbsent(hold.getSubject()));
     Bodies.write(context.status(201).header("Location", "/v1/holds/" + number), placed);
   }
 
