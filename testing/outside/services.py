@@ -180,7 +180,7 @@ class ServiceOperator(Operator):
         hold = self.cluster.ask("POST", "/v1/holds", {"subject": subject, "reason": "A court"})
         self.cluster.attempt("erase", subject, "--yes")
         self.payments.check([subject])
-        self.cluster.do("hold", "lift", hold["id"], "--reason", "It is over", "--yes")
+        self.cluster.do("hold", "lift", hold["id"], "--yes")
         self.erase(subject)
 
     def restore_database(self):

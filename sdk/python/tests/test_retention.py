@@ -69,7 +69,7 @@ def test_kept_rows_go_when_they_are_due_unless_a_hold_saves_them(
         assert (bank.kept(ann), bank.kept(bo)) == (1, 0)
         assert cluster.authority.erasure(held.id).state == "settled"
 
-        cluster.run("hold", "lift", hold["id"], "--reason", "It is over", "--yes")
+        cluster.run("hold", "lift", hold["id"], "--yes")
         soon(lambda: cluster.authority.erasure(held.id).state == "complete")
         assert bank.kept(ann) == 0
         command("hold", "place", ann, "--reason", "Too late", "--dir", cluster.dir, exit_code=4)
