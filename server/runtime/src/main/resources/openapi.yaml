@@ -451,6 +451,39 @@ paths:
         "202": {description: Ordered, content: {application/json: {schema: {type: object, properties: {stores: {type: array, items: {type: string}}}}}}}
         "409": {$ref: "#/components/responses/Problem", description: No store has reported such rows}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/reports/{month}:
+    get:
+      operationId: getReport
+      tags: [authority]
+      summary: A signed account of the requests that were received in a month, as they stand now
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters:
+        - {name: month, in: path, required: true, description: "In UTC, such as 2027-01", schema: {type: string}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+      responses:
+        "200":
+          description: The CSV has a row for each request, and a last row with the JSON in base64
+          content: {application/json: {schema: {$ref: "#/components/schemas/MonthlyReport"}}, text/csv: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/certificates:
+    get:
+      operationId: listCertificates
+      tags: [authority]
+      summary: The first certificate that was issued, and each later one with another conclusion
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
+                  next: {type: "null"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}/certificate:
     get:
       operationId: getCertificate
@@ -2279,7 +2312,7 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, awaited_stores, written_off_disks, repeated, other_request_ids]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_answered_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, awaited_stores, written_off_disks, repeated, other_request_ids]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -2302,6 +2335,7 @@ components:
         holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
         cancelled_by: {type: [string, "null"]}
         cancelled_at: {type: [string, "null"], format: date-time}
+        first_answered_at: {type: [string, "null"], format: date-time, description: "When it was first complete or settled. Later partial states do not change it."}
         first_completed_at: {type: [string, "null"], format: date-time, description: "It stays when a lapse or a new store makes the erasure partial again"}
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
@@ -2886,6 +2920,30 @@ components:
         store: {type: [string, "null"]}
         by: {type: string}
         reason: {type: string}
+    MonthlyReport:
+      type: object
+      description: The six outcomes, from answered_in_time to cancelled, add up to received
+      required: [type, format, cluster, month, issued_at, received, answered_in_time, late, open, held, waiting, cancelled, retained, lapsed, authority_recovered, rows_sha256, algorithm, key_id, signature]
+      properties:
+        type: {const: cenotaph.report}
+        format: {const: 1}
+        cluster: {type: string}
+        month: {type: string}
+        issued_at: {type: string, format: date-time}
+        received: {type: integer}
+        answered_in_time: {type: integer}
+        late: {type: integer}
+        open: {type: integer}
+        held: {type: integer}
+        waiting: {type: integer}
+        cancelled: {type: integer}
+        retained: {type: integer}
+        lapsed: {type: integer}
+        authority_recovered: {type: boolean}
+        rows_sha256: {type: string, description: Of the CSV before its last row}
+        algorithm: {const: Ed25519}
+        key_id: {type: string}
+        signature: {type: string}
     Certificate:
       type: object
       required: [type, format, cluster, erasure_id, subject, generation, requested_by, requested_at, issued_at, stores, algorithm, key_id, signature]
@@ -2902,6 +2960,7 @@ components:
         generation: {type: integer}
         requested_by: {type: string}
         requested_at: {type: [string, "null"], format: date-time, description: "Null if a recovery has lost it"}
+        first_answered_at: {type: [string, "null"], format: date-time}
         first_completed_at: {type: [string, "null"], format: date-time}
         issued_at: {type: string, format: date-time}
         stores:

@@ -83,7 +83,9 @@ export function call(path, body) {
   return async () => {
     key ??= randomKey();
     try {
-      return await json(request("POST", path, body, { "Idempotency-Key": key, Prefer: "respond-async" }));
+      return await json(
+        request("POST", path, body, { "Idempotency-Key": key, Prefer: "respond-async" }),
+      );
     } catch (error) {
       if (JUDGED.includes(error.status)) [key, mayHaveLanded] = [null, false];
       else mayHaveLanded ||= !(error.status >= 400 && error.status < 500);

@@ -11,6 +11,7 @@ import { holdsPage } from "./holds.js";
 import { intakePage } from "./intake.js";
 import { trouble } from "./live.js";
 import { startPulse } from "./pulse.js";
+import { reportPage } from "./report.js";
 import { storesPage } from "./stores.js";
 import { tokensPage } from "./tokens.js";
 import { heading, muted, notice, stack } from "./widgets.js";
@@ -23,6 +24,7 @@ const SECTIONS = [
   { route: "stores", title: "Stores", page: storesPage },
   { route: "health", title: "Health", page: healthPage },
   { route: "audit", title: "Audit trail", page: auditPage },
+  { route: "report", title: "Report", page: reportPage },
   { route: "tokens", title: "Access", page: tokensPage },
 ];
 const REFUSED = "This token is not valid, or has been revoked.";

@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 const ROWS_PER_CALL = 2000;
 const KEEP_MS = 60_000;
 
-function save(name, blob) {
+export function save(name, blob) {
   const href = URL.createObjectURL(blob);
   h("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), KEEP_MS);

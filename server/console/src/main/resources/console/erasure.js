@@ -1,7 +1,7 @@
 import { get } from "./api.js";
 import { batchLink } from "./batch-page.js";
 import { h, update } from "./dom.js";
-import { download } from "./download.js";
+import { download, save } from "./download.js";
 import { erasureActions } from "./erasure-actions.js";
 import { due, waitsOnlyForKeptRows } from "./erasures.js";
 import { count, moment, number, relative, some } from "./format.js";
@@ -265,11 +265,12 @@ function cautions({
 }
 
 /** @param {Erasure} erasure */
-function certificate({ id, pending_stores }) {
+function certificate({ id, pending_stores, first_answered_at }) {
   if (pending_stores.length > 0)
     return card(
       "Certificate",
       muted("None while the erasure is partial. It is issued once every store has confirmed."),
+      first_answered_at && row(button("Last one issued", () => downloadIssued(id))),
     );
   const path = `/v1/erasures/${id}/certificate`;
   return card(
@@ -281,4 +282,10 @@ function certificate({ id, pending_stores }) {
       button("Public key", () => download("public-key.pem", "/v1/public-key")),
     ),
   );
+}
+
+async function downloadIssued(id) {
+  const { items } = await get(`/v1/erasures/${id}/certificates`);
+  if (items.length === 0) throw new Error("No certificate of this erasure has been kept.");
+  save(`certificate-${id}.json`, new Blob([JSON.stringify(items.at(-1), null, 2)]));
 }

@@ -58,7 +58,13 @@ export function storesPage({ signal, operator, pulse }) {
     const columns = [
       column("Store", (s) => [
         h("strong", null, s.name),
-        muted(s.level && `${s.level} `, s.kind, s.directory && ", directory", s.fence && `, fence: ${s.fence.replaceAll("_", " ")}`, layout(s)),
+        muted(
+          s.level && `${s.level} `,
+          s.kind,
+          s.directory && ", directory",
+          s.fence && `, fence: ${s.fence.replaceAll("_", " ")}`,
+          layout(s),
+        ),
       ]),
       column("Health", (s) => health(s, nodes)),
       numeric("Backlog", (s) => s.backlog),

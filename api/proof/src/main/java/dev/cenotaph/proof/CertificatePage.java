@@ -52,6 +52,7 @@ public final class CertificatePage {
         "Requested by", "requested_by",
         "Requested at", "requested_at",
         "Acknowledged at", "acknowledged_at",
+        "First answered at", "first_answered_at",
         "First complete at", "first_completed_at",
         "This copy issued at", "issued_at");
     stores();

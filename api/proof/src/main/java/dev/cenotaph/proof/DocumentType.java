@@ -4,6 +4,7 @@ package dev.cenotaph.proof;
 public enum DocumentType {
   CERTIFICATE("cenotaph.certificate"),
   CHECKPOINT("cenotaph.checkpoint"),
+  REPORT("cenotaph.report"),
   AUDIT_EXPORT("cenotaph.audit_export");
 
   /** The format version of every document type, and of the entries in an audit export. */

@@ -10,6 +10,8 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -110,13 +112,15 @@ class OpenApiTest {
             "POST /v1/stores/{store}/copies",
             "POST /v1/stores/{store}/deletes",
             "POST /v1/stores/{store}/downloads",
+            "POST /v1/stores/{store}/fence",
             "POST /v1/stores/{store}/gate",
             "POST /v1/stores/{store}/host",
             "POST /v1/stores/{store}/level",
             "POST /v1/stores/{store}/lists",
             "POST /v1/stores/{store}/move",
             "POST /v1/stores/{store}/nodes",
-            "POST /v1/stores/{store}/uploads");
+            "POST /v1/stores/{store}/uploads",
+            "POST /v1/stores/{store}/vouch");
   }
 
   private void brake() {
@@ -198,6 +202,8 @@ class OpenApiTest {
     write("search-0", "PUT " + ROW, "late", 409);
     get("/v1/erasures", "/v1/erasures/counts", "/v1/erasures/" + id, "/v1/audit");
     get("/v1/erasures/" + id + "/certificate", "/v1/erasures/" + id + "/certificate?format=html");
+    String report = "/v1/reports/" + YearMonth.now(ZoneOffset.UTC);
+    get("/v1/erasures/" + id + "/certificates", report, report + "?format=csv");
     get("/v1/audit/export", "/v1/audit/checkpoint", "/v1/public-key");
     post("/v1/subjects/ann/recheck", Map.of(), 200);
     post("/v1/purge", Map.of(), 202);

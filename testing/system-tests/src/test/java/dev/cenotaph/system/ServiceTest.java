@@ -117,6 +117,16 @@ class ServiceTest {
                 "hub-1", "gated", Map.of("writes", writes, "reads", List.of("gone", "back", "new")))
             .expect(200);
     api.checkAnswer("POST /v1/stores/gated/gate", answer);
+    api.checkPost(cluster, "/v1/stores/gated/fence", Map.of("fence", "gate"));
+    TestCluster.Answer vouch =
+        cluster.send(
+            "hub-0",
+            cluster.tokens.writer(),
+            "POST",
+            "/v1/stores/gated/vouch",
+            "{\"epoch\":2,\"guarded\":1}");
+    api.checkAnswer("POST /v1/stores/gated/vouch", vouch.expect(200));
+    assertThat(vouch.json().get("vouched").asBoolean()).isFalse();
     assertThat(answer.json().get("writes").findValuesAsText("reason"))
         .containsExactly(
             "null", "stale_generation", "future_generation", "missing_generation", "erased");

@@ -45,6 +45,7 @@ import dev.cenotaph.cli.proof.AuditExportCommand;
 import dev.cenotaph.cli.proof.CertificateCommand;
 import dev.cenotaph.cli.proof.CheckpointCommand;
 import dev.cenotaph.cli.proof.PublicKeyCommand;
+import dev.cenotaph.cli.proof.ReportCommand;
 import dev.cenotaph.cli.proof.RotateKeyCommand;
 import dev.cenotaph.cli.proof.VerifyCommand;
 import dev.cenotaph.cli.redis.RedisCommand;
@@ -134,6 +135,7 @@ public final class Cenotaph {
           CheckServiceCommand.class,
           PublicKeyCommand.class,
           RotateKeyCommand.class,
+          ReportCommand.class,
           AuditExportCommand.class,
           CheckpointCommand.class,
           CompletionCommand.class,

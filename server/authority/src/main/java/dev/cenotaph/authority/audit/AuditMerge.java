@@ -19,6 +19,7 @@ import java.util.function.Predicate;
  */
 public record AuditMerge(AuditState into, AuditState from) {
   private static final int PAGE = 4096;
+  private static final int CERTIFICATES = 64;
 
   public void refusals() {
     if (into.hasRefusalsOf(from)) {
@@ -47,6 +48,18 @@ public record AuditMerge(AuditState into, AuditState from) {
           .addAllActions(
               from.notes().actions("", after, PAGE).values().stream().filter(wanted).toList());
       into.apply(AuditCommands.encode(note.build()));
+    }
+  }
+
+  public void certificates() {
+    IssuedCertificates kept = from.notes().certificates();
+    for (var page = kept.after(0, CERTIFICATES);
+        !page.isEmpty();
+        page = kept.after(page.lastKey(), CERTIFICATES)) {
+      page.values()
+          .forEach(
+              one ->
+                  into.apply(AuditCommands.encode(Note.newBuilder().setCertificate(one).build())));
     }
   }
 

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * 'M' fence position        when it was acknowledged
  * </pre>
  *
- * <p>{@link SignedRecords} has 'D'.
+ * <p>{@link SignedRecords} has 'D', and {@link IssuedCertificates} has 'J', 'Q' and 'R'.
  */
 public final class Notes {
   private static final int ANSWERS_SEARCHED = 100;
@@ -39,6 +39,7 @@ public final class Notes {
 
   private final Table table;
   private final SignedRecords signed;
+  private final IssuedCertificates certificates;
   private final NumberedMessages<StoredAction> actions;
   private final NumberedMessages<SigningKey> keys;
   private final NumberedMessages<Checkpoint> checkpoints;
@@ -47,6 +48,7 @@ public final class Notes {
   Notes(Table table) {
     this.table = table;
     signed = new SignedRecords(table);
+    certificates = new IssuedCertificates(table);
     actions = new NumberedMessages<>(table, "A", StoredAction.parser());
     keys = new NumberedMessages<>(table, String.valueOf(KEYS), SigningKey.parser());
     checkpoints = new NumberedMessages<>(table, "C", Checkpoint.parser());
@@ -69,6 +71,10 @@ public final class Notes {
 
   long keyCount() {
     return keys.count();
+  }
+
+  public IssuedCertificates certificates() {
+    return certificates;
   }
 
   public SignedRecords signed() {
@@ -126,6 +132,7 @@ public final class Notes {
       case KEY -> add(note.getKey());
       case CHECKPOINT -> add(note.getCheckpoint());
       case ACKNOWLEDGEMENTS -> note.getAcknowledgements().getMarksList().forEach(this::add);
+      case CERTIFICATE -> certificates.add(note.getCertificate());
       case SIGNED -> {
         if (note.getSigned().getEvenIfReplaced() || signs(note.getSigned().getKeyId())) {
           signed.add(note.getSigned());

@@ -216,7 +216,8 @@ public final class Catalog {
         erasure.putStores(duty.name(), completion.progress(duty));
       }
     }
-    erasure.setFirstCompletedAtMs(begun.size() < duties.size() ? 0 : settledAtMs(entry, duties));
+    long settledAtMs = begun.size() < duties.size() ? 0 : settledAtMs(entry, duties);
+    erasure.setFirstAnsweredAtMs(settledAtMs).setFirstCompletedAtMs(settledAtMs);
     return new Remainders(completion).describe(erasure, begun).build();
   }
 

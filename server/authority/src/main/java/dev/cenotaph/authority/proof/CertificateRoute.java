@@ -23,7 +23,9 @@ record CertificateRoute(Certifier certifier, Keys keys) implements Handler {
     checkArgument(
         format.equals("json") || format.equals("html"), "The format must be json or html");
     Erasure erasure = Calls.erasure(certifier.trail().authority(), context);
-    JsonNode certificate = keys.issue(DocumentType.CERTIFICATE, certifier.certify(erasure));
+    Certifier.Statement statement = certifier.certify(erasure);
+    JsonNode certificate = keys.issue(DocumentType.CERTIFICATE, statement);
+    new CertificateShelf(certifier.trail()).keep(statement, certificate);
     boolean html = format.equals("html");
     String body = html ? CertificatePage.of(certificate) : certificate.toPrettyString() + "\n";
     context

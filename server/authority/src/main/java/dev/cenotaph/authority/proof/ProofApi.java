@@ -68,6 +68,8 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
         "/v1/erasures/{id}/certificate",
         new CertificateRoute(new Certifier(clusterId, trail, acknowledgements), keys),
         readers);
+    routes.get("/v1/erasures/{id}/certificates", new CertificateShelf(trail)::list, readers);
+    routes.get("/v1/reports/{month}", new ReportRoute(clusterId, controls, keys), readers);
   }
 
   /** When each of these erasures was acknowledged, which all must be by now. It blocks. */

@@ -275,6 +275,7 @@ final class Image implements Chain, Closeable {
     merge.actions(action -> !(replaced && action.getType().startsWith("key_")));
     if (!replaced) {
       merge.keys();
+      merge.certificates();
     }
     if (sameFences) {
       merge.acknowledgements();

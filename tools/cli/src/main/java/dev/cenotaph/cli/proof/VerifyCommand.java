@@ -11,6 +11,7 @@ import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.NotProvenException;
+import dev.cenotaph.proof.ReportFile;
 import dev.cenotaph.proof.UnconfirmedException;
 import dev.cenotaph.protocol.Json;
 import java.io.BufferedInputStream;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "verify",
     description = {
-      "Check a certificate, a checkpoint or an audit export, with no cluster.",
+      "Check a certificate, a report, a checkpoint or an audit export, with no cluster.",
       "Exits with 1 if anything in it was changed, or its key is not in the key file.",
       "Exits with 8 if a replaced key signed it off the record, so that it may be true or forged."
     },
@@ -96,8 +97,15 @@ public final class VerifyCommand implements Callable<Integer> {
       return checkExport(in, keys);
     }
     checkArgument(earlier == null, "--extends is for an audit export, and %s is not one", file);
-    JsonNode document = keys.verify(whole(in), DocumentType.CERTIFICATE, DocumentType.CHECKPOINT);
+    JsonNode document =
+        ReportFile.isReport(in)
+            ? ReportFile.verify(in, keys)
+            : keys.verify(
+                whole(in), DocumentType.CERTIFICATE, DocumentType.CHECKPOINT, DocumentType.REPORT);
     String type = document.path("type").asText();
+    if (type.equals(DocumentType.REPORT.type)) {
+      return Verdict.of(document, ReportFile.summary(document));
+    }
     if (type.equals(DocumentType.CHECKPOINT.type)) {
       String text = "checkpoint %s, made at %s. It is not a certificate.";
       return Verdict.of(

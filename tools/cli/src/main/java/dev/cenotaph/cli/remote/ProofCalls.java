@@ -35,6 +35,15 @@ public record ProofCalls(HttpApi api) {
     return api.postToAuthority("/v1/public-key/rotate").path("key_id").asText();
   }
 
+  public byte[] report(String month) throws IOException {
+    return fetch("/v1/reports/" + month);
+  }
+
+  /** If this throws, the copy is incomplete. */
+  public void reportAsCsv(String month, OutputStream to) throws IOException {
+    api.download("/v1/reports/" + month + "?format=csv", to);
+  }
+
   public byte[] checkpoint() throws IOException {
     return fetch("/v1/audit/checkpoint");
   }

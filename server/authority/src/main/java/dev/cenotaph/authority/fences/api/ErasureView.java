@@ -2,6 +2,7 @@ package dev.cenotaph.authority.fences.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation null unless there is a tombstone
  * @param awaitedStores services with a local fence that lack its guard, so it is not acknowledged
  * @param weakerStores those that have confirmed with less than a fenced count
+ * @param firstAnsweredAt when it was first complete or settled
  * @param firstCompletedAt it stays when a lapse or a new store makes the erasure partial again
  * @param unconfirmedStores retired without confirming, and so never checked
  * @param nothingFound no store that was checked held a row
@@ -64,6 +66,7 @@ public record ErasureView(
     List<String> otherRequestIds,
     @Nullable String cancelledBy,
     @Nullable String cancelledAt,
+    @Nullable String firstAnsweredAt,
     @Nullable String firstCompletedAt,
     List<String> unconfirmedStores,
     boolean nothingFound,
@@ -126,6 +129,11 @@ public record ErasureView(
       boolean notChecked,
       @Nullable String reference,
       @Nullable String attestedBy) {}
+
+  /** As the API spells it. */
+  public static String stateOf(Erasure erasure) {
+    return Ascii.toLowerCase(State.of(erasure).name());
+  }
 
   /** Takes either kind of id. That of a held request leads to its erasure once it has started. */
   public static Optional<ErasureView> find(View view, String id) {
@@ -203,6 +211,7 @@ public record ErasureView(
         List.of(),
         null,
         null,
+        Calls.time(erasure.getFirstAnsweredAtMs()),
         Calls.time(erasure.getFirstCompletedAtMs()),
         erasure.getUnconfirmedStoresList(),
         erasure.getNothingFound(),
@@ -245,6 +254,7 @@ public record ErasureView(
             .toList(),
         Strings.emptyToNull(request.getCancelledBy()),
         Calls.time(request.getCancelledAtMs()),
+        null,
         null,
         List.of(),
         false,

@@ -1,0 +1,162 @@
+package dev.cenotaph.authority.proof;
+
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.fences.Catalog;
+import dev.cenotaph.authority.fences.api.ErasureView;
+import dev.cenotaph.authority.requests.HoldBook;
+import dev.cenotaph.authority.requests.RequestTerms;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.StoreProgress;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Goes through the requests that were received in one month, in UTC, and says how each stands now.
+ * Each read looks at a short stretch, because all look-ups of a node share one loop. It blocks.
+ */
+final class MonthlyRequests {
+  private static final int STRETCH = 256;
+
+  enum Outcome {
+    ANSWERED_IN_TIME,
+    /** Answered after its due date, or still unanswered then. */
+    LATE,
+    /** Unanswered, and not due yet. */
+    OPEN,
+    HELD,
+    WAITING,
+    CANCELLED
+  }
+
+  /** A time of 0 is unknown, or has not come. */
+  record Line(
+      String id,
+      String subject,
+      String ticket,
+      long receivedAtMs,
+      long dueAtMs,
+      long answeredAtMs,
+      Outcome outcome,
+      String state,
+      long rowsKept,
+      int lapses) {}
+
+  private final Controls controls;
+  private final long sinceMs;
+  private final long untilMs;
+  private final long nowMs;
+
+  MonthlyRequests(Controls controls, YearMonth month, long nowMs) {
+    this.controls = controls;
+    this.nowMs = nowMs;
+    sinceMs = startOf(month);
+    untilMs = startOf(month.plusMonths(1));
+  }
+
+  /** Those that had to wait come first, so none is missed or repeated if it starts meanwhile. */
+  void forEach(Consumer<Line> sink) {
+    Positions requests = read(view -> view.controls().holds().numbers().allRequests());
+    long end = read(View::position);
+    Positions told = Positions.NONE;
+    for (Positions left = requests; !left.isEmpty(); left = left.minus(left.lowest(STRETCH))) {
+      Positions some = left.lowest(STRETCH);
+      List<Line> lines = new ArrayList<>();
+      told = told.plus(read(view -> addRequests(view, some, lines)));
+      lines.forEach(sink);
+    }
+    Positions left =
+        read(view -> view.catalog().mayDateFrom(Positions.range(1, end), sinceMs, untilMs))
+            .minus(told);
+    for (; !left.isEmpty(); left = left.minus(left.lowest(STRETCH))) {
+      Positions some = left.lowest(STRETCH);
+      read(view -> erasures(view.catalog(), view.catalog().entries(some))).forEach(sink);
+    }
+  }
+
+  /** Gives the positions of the erasures that these requests have become. */
+  private Positions addRequests(View view, Positions numbers, List<Line> lines) {
+    Positions started = Positions.NONE;
+    for (long number : numbers.stream().toArray()) {
+      HeldRequest request = view.controls().holds().request(number).orElseThrow();
+      if (!isInMonth(request.getAtMs())) {
+        continue;
+      }
+      if (request.getErasureId() == 0) {
+        lines.add(line(request, view.controls().brakes().braked()));
+        continue;
+      }
+      // A request that has joined another's erasure counts with that one.
+      Positions erasure = Positions.of(request.getErasureId());
+      List<Catalog.Entry> own =
+          view.catalog().entries(erasure).stream()
+              .filter(entry -> entry.intent().getRequest() == number)
+              .toList();
+      lines.addAll(erasures(view.catalog(), own));
+      started = own.isEmpty() ? started : started.plus(erasure);
+    }
+    return started;
+  }
+
+  private List<Line> erasures(Catalog catalog, List<Catalog.Entry> entries) {
+    return entries.stream()
+        .filter(entry -> isInMonth(catalog.requestedAtMs(entry)))
+        .map(entry -> line(catalog, entry))
+        .toList();
+  }
+
+  private Line line(Catalog catalog, Catalog.Entry entry) {
+    Erasure erasure = catalog.describe(entry);
+    long answeredAtMs = erasure.getFirstAnsweredAtMs();
+    boolean late =
+        (answeredAtMs == 0 ? nowMs : answeredAtMs) > RequestTerms.dueAtMs(entry.intent());
+    Outcome inTime = answeredAtMs == 0 ? Outcome.OPEN : Outcome.ANSWERED_IN_TIME;
+    return new Line(
+        catalog.ids().textAt(entry.id()),
+        entry.subject(),
+        entry.intent().getTicket(),
+        erasure.getRequestedAtMs(),
+        RequestTerms.knownDueAtMs(entry.intent()),
+        answeredAtMs,
+        late ? Outcome.LATE : inTime,
+        ErasureView.stateOf(erasure),
+        erasure.getRetainedList().stream().mapToLong(rows -> rows.getKept().getRows()).sum(),
+        erasure.getStoresMap().values().stream().mapToInt(StoreProgress::getLapses).sum());
+  }
+
+  private static Line line(HeldRequest request, Positions braked) {
+    Outcome waits = braked.contains(request.getNumber()) ? Outcome.WAITING : Outcome.HELD;
+    Outcome outcome = request.getCancelledAtMs() == 0 ? waits : Outcome.CANCELLED;
+    return new Line(
+        HoldBook.requestId(request.getNumber()),
+        request.getSubject(),
+        request.getTicket(),
+        request.getAtMs(),
+        request.getDueAtMs(),
+        0,
+        outcome,
+        outcome.name().toLowerCase(Locale.ROOT),
+        0,
+        0);
+  }
+
+  private boolean isInMonth(long atMs) {
+    return atMs >= sinceMs && atMs < untilMs;
+  }
+
+  private <T> T read(Function<View, T> reader) {
+    return Calls.await(controls.read(reader));
+  }
+
+  private static long startOf(YearMonth month) {
+    return month.atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+  }
+}
