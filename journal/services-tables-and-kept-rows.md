@@ -48,4 +48,5 @@ A counted store gets an error in place of `retained`. Each further look there wo
 
 - A false `impersonal`, and a table that `count` only joins, are believed.
 - A subject whom 0.5.0 reopened and wrote to has old kept rows under its new guard. Nothing records which they are.
-- Kept rows have no date, and the service deletes them itself.
+
+Dates and holds came later, in [retention](retention-and-reports.md).

@@ -2,18 +2,19 @@
 
 After each, and at once after every acknowledgement, the service must refuse and hide each erased
 subject and serve each live one. While it goes by its own guards, no erasure may be acknowledged
-without it.
+without it. A ledger row under a legal hold must outlast them all, and so must a certificate.
 """
 
 import contextlib
 import sqlite3
 import sys
 import threading
+import time
 from pathlib import Path
 from socketserver import ThreadingMixIn
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
 
-from cluster import eventually, require, running
+from cluster import eventually, require, running, succeed
 from customers import STORE
 from procedures import Operator
 
@@ -42,6 +43,20 @@ def count(tx, subject):
     return tx.execute("SELECT count(*) FROM payments WHERE customer = ?", (subject,)).fetchone()[0]
 
 
+def count_kept(tx, subject):
+    return tx.execute("SELECT count(*) FROM ledger WHERE customer = ?", (subject,)).fetchone()[0]
+
+
+def dates(tx, subject):
+    query = "SELECT min(due), max(due) FROM ledger WHERE customer = ?"
+    return tx.execute(query, (subject,)).fetchone()
+
+
+def delete_due(tx, subject, limit):
+    query = "DELETE FROM ledger WHERE customer = ? AND due <= datetime()"
+    return tx.execute(query, (subject,)).rowcount
+
+
 class Payments:
     """The service, and what its callers were told."""
 
@@ -52,15 +67,21 @@ class Payments:
         self.rows = dict.fromkeys(self.generations, 0)
         with contextlib.closing(self.connect()) as database:
             database.executescript("PRAGMA journal_mode = WAL; CREATE TABLE payments (customer)")
+        self.sql("CREATE TABLE ledger (customer, due)")
         self.start()
 
     def connect(self):
         return sqlite3.connect(self.file, timeout=60)
 
+    def sql(self, statement):
+        with contextlib.closing(self.connect()) as database, database:
+            return database.execute(statement).fetchall()
+
     def start(self):
         gate = cenotaph.Cluster(self.cluster.folder / "app.json").gate(SERVICE)
         database = cenotaph.SQLite(self.connect)
-        self.service = cenotaph.Service(gate, database, delete=delete, count=count)
+        kept = [cenotaph.Kept("ledger", "Tax law", count_kept, dates, delete_due)]
+        self.service = cenotaph.Service(gate, database, delete=delete, count=count, kept=kept)
         self.listen()
 
     def listen(self):
@@ -192,6 +213,37 @@ class ServiceOperator(Operator):
             copy.backup(database)
         payments.start()
 
+    def keep_evidence(self):
+        """Holds an erased subject's ledger row, which then falls due. The backup has all that."""
+        cluster = self.cluster
+        self.payments.sql("INSERT INTO ledger VALUES ('witness', datetime('now', '+1 day'))")
+        self.kept = cluster.erase("witness")
+        eventually("it is settled", lambda: self.state_of(self.kept) == "settled")
+        self.certificate = cluster.ask("GET", f"/v1/erasures/{self.kept}/certificate")
+        cluster.ask("POST", "/v1/holds", {"subject": "witness", "reason": "Evidence"})
+        self.payments.sql("UPDATE ledger SET due = datetime()")
+        self.back_up_authority()
+
+    def release_evidence(self):
+        cluster = self.cluster
+        require(self.payments.sql("SELECT * FROM ledger"), "A held row was deleted")
+        (hold,) = [one for one in cluster.listed("/v1/holds") if one["subject"] == "witness"]
+        cluster.do("hold", "lift", hold["id"], "--yes")
+        # Its pauses grow while the hold lasts, and a new hub has none.
+        self.crash_everything()
+        eventually("it is complete", lambda: self.state_of(self.kept) == "complete")
+        first = cluster.listed(f"/v1/erasures/{self.kept}/certificates")[0]
+        require(first == self.certificate, "The first certificate is another")
+        answered = cluster.ask("GET", f"/v1/erasures/{self.kept}")["first_answered_at"]
+        require(answered == first["first_answered_at"], "The time of the first answer has moved")
+
+    def report(self):
+        key, report = (self.cluster.folder.with_name(name) for name in ("key.pem", "report.csv"))
+        self.cluster.do("public-key", "-o", key)
+        month = time.strftime("%Y-%m", time.gmtime())
+        self.cluster.do("report", "--month", month, "--csv", "-o", report)
+        succeed("verify", report, "--key", key)
+
     def state_of(self, erasure):
         return self.cluster.ask("GET", f"/v1/erasures/{erasure}")["state"]
 
@@ -205,6 +257,7 @@ def check(random, folder, port):
             where = ("--url", f"http://127.0.0.1:{port}", "--token-file", folder / "token")
             cluster.do("store", "add", SERVICE, "--kind", "service", "--level", "fenced", *where)
             operator = ServiceOperator(cluster, payments, random)
+            operator.keep_evidence()
             steps = operator.choices()
             for step in [operator.change_fence, *random.sample(steps, len(steps))]:
                 print(" ", step.__name__, "with the fence", operator.fence)
@@ -212,6 +265,8 @@ def check(random, folder, port):
                 operator.settle()
                 payments.check()
                 operator.erase()
+            operator.release_evidence()
+            operator.report()
             eventually(
                 "every erasure is complete",
                 lambda: {one["state"] for one in cluster.listed("/v1/erasures")} == {"complete"},

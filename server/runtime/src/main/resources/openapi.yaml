@@ -247,7 +247,7 @@ paths:
                   waiting: {type: integer, description: Requests that the brakes keep waiting}
                   cancelled: {type: integer}
                   at_risk: {type: integer}
-                  retained: {type: integer, description: Those of the partial ones that wait only for kept rows}
+                  retained: {type: integer, description: Those of the settled ones that wait only for kept rows}
         default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}:
     get:
@@ -2341,7 +2341,7 @@ components:
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
         reopened_at: {type: [string, "null"], format: date-time}
         reopened_by: {type: [string, "null"]}
-        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
+        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is at best settled until they have gone"}
         written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
         other_request_ids: {type: array, items: {type: string}, description: "For a request with no tombstone: the other requests that wait to erase the subject"}
         repeated: {type: boolean, description: "For a request with no tombstone: another call asked for the subject while it waited, and is cancelled with it"}
@@ -2470,7 +2470,7 @@ components:
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
         reopened_at: {type: [string, "null"], format: date-time}
-        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
+        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is at best settled until they have gone"}
         written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
     NewDueDate:
       type: object
@@ -2999,9 +2999,9 @@ components:
         algorithm: {type: string}
         key_id: {type: string}
         signature: {type: string, contentEncoding: base64}
-        state: {type: string, enum: [complete, settled, partial]}
+        state: {type: string, enum: [complete, settled]}
         weaker_stores: {type: array, items: {type: string}}
-        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
+        retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is at best settled until they have gone"}
     Checkpoint:
       type: object
       required: [type, format, cluster, checkpoint, at, positions, previous, hash, algorithm, key_id, signature]
