@@ -6,6 +6,7 @@ import dev.cenotaph.participant.Participant.Status;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.barrier.HeldLease;
 import dev.cenotaph.participant.gate.FencedGate;
+import dev.cenotaph.participant.gate.GateMemory;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.ReceiptRoute;
@@ -387,7 +388,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   /** Requests, notices and answers are handled as they come. Only ticks and heartbeats thin out. */
   private boolean mayRest() {
-    if (condition != Condition.SERVING || status.backlog() > 0 || !parts.barrier.isIdle()) {
+    if (condition != Condition.SERVING || !parts.barrier.isIdle()) {
       busyAt = parts.loop.nanos();
     }
     return parts.loop.nanos() - busyAt >= RESTS_AFTER_NANOS && parts.crowded.getAsBoolean();
@@ -512,6 +513,12 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   @Override
   public Barrier barrier() {
     return parts.barrier;
+  }
+
+  @Override
+  public GateMemory memory() {
+    NodeParts node = env.node();
+    return node == null ? new GateMemory(Long.MAX_VALUE) : node.memory();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.gate.GateMemory;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -44,6 +45,7 @@ public final class LiveNode implements AutoCloseable {
   private final Disk spoolDisk;
   private final ThreadLoop memorySaver = new ThreadLoop("shard-memory");
   private final FetchTurn fetches = new FetchTurn();
+  private final GateMemory memory = new GateMemory(Runtime.getRuntime().maxMemory() / 3 * 2);
 
   // Guarded by this. The fence log is open while any copy runs.
   private @Nullable FenceLog fences;
@@ -73,7 +75,8 @@ public final class LiveNode implements AutoCloseable {
     orders.heard(OrderMemory.KIND.load(spoolDisk, copy));
     FenceLog view = viewFences(store.fenceFolder());
     var parts =
-        new NodeParts(witness, view, fetches, orders, memorySaver, () -> views > FEW_COPIES);
+        new NodeParts(
+            witness, view, fetches, memory, orders, memorySaver, () -> views > FEW_COPIES);
     var live = new LiveParticipant(setting.config, copy, store, setting.metrics, spool, parts);
     live.keepCurrent(setting.grants);
     return live;

@@ -4,6 +4,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.Witness;
+import dev.cenotaph.participant.gate.GateMemory;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,6 +20,7 @@ public record NodeParts(
     Witness witness,
     FenceLog fences,
     FetchTurn fetches,
+    GateMemory memory,
     OrderMemory orders,
     Loop saver,
     BooleanSupplier crowded) {}

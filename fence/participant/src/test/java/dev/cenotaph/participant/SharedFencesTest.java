@@ -8,6 +8,7 @@ import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.gate.GateMemory;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SharedFencesTest {
   private static final int COPIES = 8;
   private static final int BURST = 20_000;
+  private static final long GATES_BYTES = 8 << 20;
 
   @TempDir Path folder;
   private final ManualLoop loop = new ManualLoop();
@@ -39,6 +41,7 @@ class SharedFencesTest {
     var disk = new FolderDisk(folder.resolve("fences"));
     var fences = new FenceLog(disk, "test");
     var fetches = new FetchTurn();
+    var memory = new GateMemory(GATES_BYTES);
     var store = new StoreSpec("ledger", StoreKind.KEY_VALUE, COPIES, null);
     var marks = new FolderDisk(folder.resolve("marks"));
     var witness =
@@ -56,7 +59,8 @@ class SharedFencesTest {
               new Random(shard),
               new SimpleMeterRegistry(),
               null,
-              new NodeParts(witness, fences.view(() -> {}), fetches, orders, loop, () -> true));
+              new NodeParts(
+                  witness, fences.view(() -> {}), fetches, memory, orders, loop, () -> true));
       NoRows none = new NoRows();
       var copy = new Identity("test", store, shard, "ledger-0");
       copies.add(Participant.start(copy, Settings.DEFAULT, env, none, none));
@@ -122,6 +126,21 @@ class SharedFencesTest {
     loop.pass(Duration.ofMillis(100));
 
     assertThat(read).isCompleted();
+  }
+
+  @Test
+  void gatesThatFillInAnOutageStayWithinTheNodesMemoryAndEachKeepsAShare() {
+    links.forEach(link -> Arrays.fill(link.silent, true));
+
+    for (Participant copy : copies) {
+      for (int reads = 0; reads < 1000; reads++) {
+        var unused = readLast(copy);
+      }
+    }
+
+    assertThat(copies.stream().mapToLong(Participant::heldBytes).sum())
+        .isLessThanOrEqualTo(GATES_BYTES);
+    assertThat(copies).allMatch(copy -> copy.heldBytes() >= GATES_BYTES / 2 / COPIES);
   }
 
   private void eraseBurst() {

@@ -60,6 +60,8 @@ public final class FencedGate implements Gate {
     Barrier barrier();
 
     HeldLease lease();
+
+    GateMemory memory();
   }
 
   private abstract static class Request {
@@ -87,7 +89,8 @@ public final class FencedGate implements Gate {
   private final Admission admission;
   private final Node node;
   private final BarrierPacer pacer;
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final GateMemory memory;
+  private final AtomicLong heldBytes;
   private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
 
   // Each flag is set by the first write or read to arrive, and cleared when the next round leaves.
@@ -110,6 +113,8 @@ public final class FencedGate implements Gate {
     this.admission = admission;
     this.node = node;
     this.pacer = pacer;
+    memory = node.memory();
+    heldBytes = memory.join();
     backlog = new Backlog(settings.memoryBytes(), loop.nanos());
   }
 
@@ -252,6 +257,7 @@ public final class FencedGate implements Gate {
    */
   public void stop() {
     stopped = true;
+    memory.leave(heldBytes);
     dropAll(heldBack);
     dropAll(waiting);
     dropAll(arrivals);
@@ -282,7 +288,7 @@ public final class FencedGate implements Gate {
    */
   private boolean reserve(long bytes) {
     long before = heldBytes.getAndAdd(bytes);
-    if (before > 0 && before + bytes > settings.memoryBytes()) {
+    if (before > 0 && (before + bytes > settings.memoryBytes() || !memory.allows(before + bytes))) {
       heldBytes.addAndGet(-bytes);
       return false;
     }
