@@ -118,6 +118,6 @@ Both mends went toward the model. The state now names the next roll, which a nod
 
 ### What is left
 
-- A node counts as a witness by the newest mark of any of its copies, while old disks ask only the copies that they know. A copy that joined under a second before a crash could thus be the only one with the mark. This is by reading.
+- The model has one mark for each node, and the code had one for each copy. [It now has one too](bugs/witness-3-only-a-new-copy-has-the-mark.md).
 - A recovery [asks for a former archive](bugs/witness-2-recovery-skips-the-former-archive.md) only if its own node's disk names it.
 - A cluster has no electors until each of its first nodes has had a mark. Disks from before then are like empty ones.
