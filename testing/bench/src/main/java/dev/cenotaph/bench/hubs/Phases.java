@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.bench.measure.Latencies;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
@@ -31,14 +32,13 @@ record Phases(
   private static final double GATE_CALLS_PER_S = 200;
   private static final double BURST_CALLS_PER_S = 5;
   private static final int LISTED = 1000;
-  private static final int GATE_CALLERS = 8;
   private static final int CERTIFICATES = 10;
   private static final int ERASED_IN_A_SAMPLE = 100;
 
   /** Lets the JIT compile the paths that are timed. */
   void warmUp() {
     var unused = beside(seconds(30), 10);
-    gateCalls(seconds(10), 1);
+    writeThroughLibrary(seconds(10), 16, new Latencies());
   }
 
   /** 300 erasures a minute beside single writes. */
@@ -72,7 +72,7 @@ record Phases(
         due ->
             traffic.inBackground(
                 () -> {
-                  traffic.writeLive(anyHub(), 1);
+                  traffic.writeLive(anyHub());
                   times.add(Traffic.microsSince(due));
                 }));
     return times;
@@ -127,38 +127,47 @@ record Phases(
     put(out, "page", pages);
   }
 
-  /** A library sends its concurrent callers' writes together, so their number sets the cost. */
+  /** A hub's time for each write, from threads that share one gate of the Java library. */
   void gate(ObjectNode out) {
-    for (int writes : new int[] {1, 16, 64}) {
+    for (int callers : new int[] {1, 64, 256}) {
       Duration before = stage.cpu(Stage.HUBS);
-      long calls = gateCalls(seconds(8), writes);
-      out.put(
-          "hub_cpu_us_a_write_in_calls_of_" + writes,
-          stage.cpu(Stage.HUBS).minus(before).toNanos() / 100 / (calls * writes) / 10.0);
+      Stopwatch watch = Stopwatch.createStarted();
+      Latencies times = new Latencies();
+      long writes = writeThroughLibrary(seconds(10), callers, times);
+      ObjectNode figures = out.putObject("callers_" + callers);
+      figures
+          .put("writes_per_s", Math.round(writes / secondsOf(watch)))
+          .put(
+              "hub_cpu_us_each",
+              stage.cpu(Stage.HUBS).minus(before).toNanos() / 100 / writes / 10.0);
+      put(figures, "write", times);
     }
   }
 
-  private long gateCalls(double seconds, int writes) {
-    LongAdder calls = new LongAdder();
+  private long writeThroughLibrary(double seconds, int callers, Latencies times) {
+    HubGate gate = stage.library();
+    LongAdder writes = new LongAdder();
     long end = System.nanoTime() + (long) (seconds * 1e9);
     Runnable caller =
         () -> {
           do {
-            traffic.writeLive(anyHub(), writes);
-            calls.increment();
+            long began = System.nanoTime();
+            traffic.writeLive(gate);
+            times.add(Traffic.microsSince(began));
+            writes.increment();
           } while (System.nanoTime() - end < 0);
         };
-    IntStream.range(0, GATE_CALLERS)
+    IntStream.range(0, callers)
         .mapToObj(i -> traffic.inBackground(caller))
         .toList()
         .forEach(CompletableFuture::join);
-    return calls.sum();
+    return writes.sum();
   }
 
   /** The patrol's passes come every ten minutes, so a restart of the hubs brings one on. */
   void patrol(ObjectNode out) throws IOException {
     restart(Stage.HUBS);
-    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis((long) (1000 * seconds(10))));
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis((long) (1000 * seconds(60))));
     long counted = services.counted.sum();
     Duration cpu = stage.cpu(Stage.HUBS);
     Stopwatch watch = Stopwatch.createStarted();

@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.launcher.ClusterEdits;
 import dev.cenotaph.launcher.HubFiles;
 import dev.cenotaph.launcher.Layout;
@@ -106,6 +107,12 @@ final class Stage {
   JsonNode gate(String hub, int service, Object body) {
     String path = "/v1/stores/" + Service.name(service) + "/gate?undated=spared";
     return parse(call(hub, file.tokens().writer(), path, body));
+  }
+
+  /** The first service's gate, as a program of that service would have it. */
+  HubGate library() {
+    List<URI> hubs = HUBS.stream().map(hub -> URI.create(file.map().node(hub).http())).toList();
+    return new HubGate(Service.name(0), hubs, file.tokens().writer());
   }
 
   static JsonNode parse(byte[] answer) {

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.bench.measure.Latencies;
 import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.KeyRing;
 import java.nio.charset.StandardCharsets;
@@ -134,10 +135,20 @@ final class Traffic implements AutoCloseable {
     }
   }
 
-  /** Asks the gate about writes of random live people. */
-  void writeLive(String hub, int count) {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    write(hub, random.ints(count, people.size() / 2, people.size()).toArray());
+  void writeLive(String hub) {
+    write(hub, new int[] {anyoneLive()});
+  }
+
+  void writeLive(HubGate gate) {
+    var write = new HubGate.Write(People.id(anyoneLive()), 1);
+    HubGate.Verdict verdict = gate.judge(List.of(write), List.of()).writes().get(0);
+    if (!verdict.accepted()) {
+      violation.accept("The library judged " + write + " as " + verdict);
+    }
+  }
+
+  private int anyoneLive() {
+    return ThreadLocalRandom.current().nextInt(people.size() / 2, people.size());
   }
 
   /** Only for people who are live for good, or whose erasure has been acknowledged. */
