@@ -64,7 +64,7 @@ public final class Host {
     advanceGuests = forEachGuest(GuestSaga::advance);
     tickGuests = forEachGuest(GuestSaga::tick);
     passes = new PassPace(sagas);
-    patrols = new PatrolBudget(sagas);
+    patrols = new PatrolBudget(sagas, passes);
     guards = new GuardReports(env.link(), node.calls);
     receipts = new ReceiptBatches(sagas, node.loop, env.link(), node.calls, guests::size);
     node.barrier.followMajority();

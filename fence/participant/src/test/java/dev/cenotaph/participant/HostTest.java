@@ -85,6 +85,7 @@ class HostTest extends Scenario {
     @Override
     public Stretch scan(String cursor, int limit) {
       scans++;
+      loop.spend(Duration.ofNanos(endless ? 100_000 : 0));
       return endless ? new Stretch(List.of(), "more", "more", 0) : Stretch.last(List.of());
     }
 
@@ -249,6 +250,20 @@ class HostTest extends Scenario {
     pass(10_000);
 
     assertThat(guests).allSatisfy(guest -> assertThat(guest.scans).isBetween(9, 11));
+  }
+
+  @Test
+  void aPassThatErasuresWaitForIsNotHeldToTheBudget() {
+    authority.fence("gone");
+    authority.recover();
+    pass(1000);
+    Recorder guest = new Recorder("crm");
+    guest.endless = true;
+    node.host().sweep(guest);
+
+    pass(2000);
+
+    assertThat(guest.scans).isGreaterThan(1000);
   }
 
   @Test

@@ -135,16 +135,16 @@ final class Patrol {
     }
   }
 
-  /** A pass that an erasure waits for is not held to the budget. */
   private void step(PatrolPass.Builder current) {
-    if (budget == null || !lapses.held().isEmpty()) {
-      scanStretch(current);
+    if (budget == null) {
+      scanStretch(current, () -> {});
     } else {
-      loop.schedule(budget.reserve(), () -> scanStretch(current));
+      budget.awaitTurn(
+          !lapses.held().isEmpty(), ended -> loop.execute(() -> scanStretch(current, ended)));
     }
   }
 
-  private void scanStretch(PatrolPass.Builder current) {
+  private void scanStretch(PatrolPass.Builder current, Runnable scanned) {
     String from = cursor;
     Positions confirmed = lapses.swept();
     worker.call(
@@ -155,6 +155,7 @@ final class Patrol {
           return new Step(stretch, suspects, loop.nanos() - began);
         },
         step -> {
+          scanned.run();
           if (step.suspects.rows().isEmpty()) {
             advance(current, step);
           } else {

@@ -41,6 +41,11 @@ public final class PassPace {
     this.loop = loop;
   }
 
+  /** See {@link Turns#await}. */
+  public void awaitAsBacklog(long fences, Consumer<Runnable> turn) {
+    backlogs.await(fences, turn);
+  }
+
   private void keepProbing() {
     if (probing || (newest.idle() && backlogs.idle())) {
       return;

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -43,7 +44,7 @@ final class Stage {
   static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final int TOO_MANY = 429;
+  private static final Set<Integer> ASK_AGAIN = Set.of(429, 503);
 
   static final class TurnedAwayException extends RuntimeException {
     TurnedAwayException(String message) {
@@ -137,8 +138,8 @@ final class Stage {
           boolean ok = http.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST;
           try (InputStream in = ok ? http.getInputStream() : http.getErrorStream()) {
             byte[] answer = in == null ? new byte[0] : in.readAllBytes();
-            if (http.getResponseCode() == TOO_MANY) {
-              throw new TurnedAwayException(node + path + " answered 429");
+            if (ASK_AGAIN.contains(http.getResponseCode())) {
+              throw new TurnedAwayException(node + path + " answered " + new String(answer, UTF_8));
             }
             if (!ok) {
               throw new IOException(node + path + " answered " + new String(answer, UTF_8));
