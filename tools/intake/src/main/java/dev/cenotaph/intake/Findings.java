@@ -193,7 +193,7 @@ final class Findings {
     if (chosen != null) {
       flaw(
           row.line(),
-          ("%s is left out here, with %s, but is chosen on line %d. Delete their chosen rows to"
+          ("%s is left out here, with %s, but is chosen on line %s. Delete their chosen rows to"
                   + " spare them, or their other rows to erase them")
               .formatted(quote(id), quote(row.text()), chosen));
     }
