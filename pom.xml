@@ -33,6 +33,7 @@
     <module>store/messages</module>
     <module>store/node</module>
     <module>store/engines</module>
+    <module>connectors/iceberg</module>
     <module>connectors/postgres</module>
     <module>connectors/redis</module>
     <module>connectors/kafka</module>

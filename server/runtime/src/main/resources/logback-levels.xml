@@ -8,4 +8,7 @@
   <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
   <!-- It warns at every attempt to reach a broker. The connector reports failures itself. -->
   <logger name="org.apache.kafka" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+  <!-- Their warnings quote paths, which may hold a row's values. The connector reports failures itself. -->
+  <logger name="org.apache.iceberg" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+  <logger name="org.apache.hadoop" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
 </included>

@@ -300,16 +300,11 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
   /** One call of {@link BackgroundStore#clean}. */
   private final class Run extends Station implements Job {
-    private final long askedBefore = askedEver();
-    private long woken;
+    private long woken = roundsAsked();
 
     Run(BackgroundStore store) {
       super(background, store);
       known = null;
-    }
-
-    private long askedEver() {
-      return setting.listed().get().getDirectives().getRetries() + calledOld.size();
     }
 
     @Override
@@ -366,7 +361,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
     @Override
     public long roundsAsked() {
-      return askedEver() - askedBefore;
+      return setting.listed().get().getDirectives().getRetries() + calledOld.size();
     }
 
     @Override

@@ -45,8 +45,9 @@ public interface Job extends Post {
   Fences confirmed();
 
   /**
-   * Rises when an operator runs {@code store round} or {@code store retry}, and when disputed rows
-   * have been called old. It begins at 0 in each job.
+   * Changes when an operator runs {@code store round} or {@code store retry}, and when disputed
+   * rows have been called old. A store may save it, and so tell after a restart whether it owes a
+   * round.
    */
   long roundsAsked();
 

@@ -1,0 +1,187 @@
+package dev.cenotaph.iceberg;
+
+import com.google.common.base.Ascii;
+import dev.cenotaph.hub.connector.FencePoint;
+import dev.cenotaph.hub.connector.Fences;
+import dev.cenotaph.hub.connector.Job;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one table through its rounds. The seal says which step is next, so any hub can go on where
+ * another stopped. But a seal is no evidence: a job reports only what it has counted itself.
+ */
+final class TableWork {
+  final String name;
+  private final Supplier<SealedTable> loader;
+  private final LakeSettings settings;
+  private final Shift shift;
+  private final Runnable reportFinds;
+
+  /** The table as this job last left it. */
+  private SealedTable.@Nullable Identity known;
+
+  private @Nullable Count count;
+  private @Nullable Finder finder;
+  private boolean owesCount = true;
+
+  /** Whether a round has begun since the other tables last had their turn. */
+  private boolean began;
+
+  private String waitingFor = "";
+
+  TableWork(
+      String name,
+      Supplier<SealedTable> loader,
+      LakeSettings settings,
+      Shift shift,
+      Runnable reportFinds) {
+    this.reportFinds = reportFinds;
+    this.name = name;
+    this.loader = loader;
+    this.settings = settings;
+    this.shift = shift;
+  }
+
+  FencePoint clean() {
+    return count != null && count.isWhole() ? count.fences.point() : FencePoint.START;
+  }
+
+  Map<Job.Owner, Long> found() {
+    return count == null ? Map.of() : count.found;
+  }
+
+  boolean isHeld() {
+    return count != null && !count.holders.isEmpty();
+  }
+
+  String waitingFor() {
+    return count == null || count.holders.isEmpty()
+        ? waitingFor
+        : "%s, where %s holds erased rows. Drop or publish it, and run store round"
+            .formatted(name, Ascii.truncate(String.join(" and ", count.holders), 200, "..."));
+  }
+
+  /** Does all that is due, and returns the time at which more is. */
+  long advance() throws IOException, InterruptedException {
+    SealedTable table = loader.get();
+    if (!table.identity.equals(known) || (count != null && count.isAhead(table))) {
+      // It may be another table, or an older state of this one.
+      known = table.identity;
+      count = null;
+      finder = null;
+      owesCount = true;
+    }
+    while (true) {
+      Seal seal = table.seal().orElse(null);
+      Fences fences = seal == null ? null : shift.job().at(seal.point()).orElse(null);
+      look(table, seal != null && seal.stage() == Seal.Stage.FINISHED ? fences : null);
+      long now = System.currentTimeMillis();
+      if (seal == null || fences == null) {
+        table = begin(table);
+      } else if (seal.stage() == Seal.Stage.REWRITING) {
+        table = rewrite(table, seal, finder(fences));
+      } else if (seal.stage() == Seal.Stage.WAITING) {
+        long due = seal.rewrittenAtMs() + 1000 * settings.keepSnapshotsS();
+        if (now < due) {
+          return waitUntil(due, "the expiry of the old snapshots of " + name);
+        }
+        shift.requireLeave();
+        Expiry expiry = new Expiry(table, finder(fences), shift);
+        shift.requireLeave();
+        table = finished(expiry.run(seal));
+      } else {
+        // A seal that lags the confirmations has been restored from a backup.
+        boolean urgent =
+            seal.asked() != shift.job().roundsAsked()
+                || seal.point().position() < shift.job().confirmed().point().position();
+        long due = urgent ? now : seal.beganAtMs() + 1000 * settings.roundEveryS();
+        if (began || now < due) {
+          began = false;
+          return waitUntil(due, "the next round");
+        }
+        table = begin(table);
+      }
+      known = table.identity;
+    }
+  }
+
+  /**
+   * Counts all of a table that is new to this job or has finished a round, and otherwise only its
+   * new files. So rows that come back are found within seconds, long before a round removes them.
+   */
+  private void look(SealedTable table, @Nullable Fences finished)
+      throws IOException, InterruptedException {
+    int before = count == null ? 0 : count.found.size();
+    boolean afresh = owesCount;
+    if (owesCount) {
+      shift.requireLeave();
+      Fences fences = shift.job().confirmed();
+      if (finished != null && finished.point().position() > fences.point().position()) {
+        fences = finished;
+      }
+      Count fresh = new Count(fences);
+      if (finished != null || fences.point().position() > 0) {
+        // This comes first, since it shows that the table has all its files.
+        fresh.catchUp(table, shift);
+        Tidy.run(table, shift);
+        count = fresh;
+        table.refresh();
+      }
+      owesCount = false;
+    }
+    if (count != null) {
+      count.catchUp(table, shift);
+      if (count.found.size() > (afresh ? 0 : before)) {
+        // The round that follows may remove them before the turn ends, and their lapse would go
+        // unrecorded.
+        reportFinds.run();
+      }
+    }
+  }
+
+  private SealedTable begin(SealedTable table) throws IOException, InterruptedException {
+    shift.requireLeave();
+    long asked = shift.job().roundsAsked();
+    SealedTable moved =
+        table.move(Seal.begin(shift.job().horizon().point(), table.names, table.columns(), asked));
+    began = true;
+    finder = null;
+    return moved;
+  }
+
+  private Finder finder(Fences fences) {
+    if (finder == null) {
+      finder = new Finder(fences);
+    }
+    return finder;
+  }
+
+  private SealedTable rewrite(SealedTable table, Seal seal, Finder dead)
+      throws IOException, InterruptedException {
+    Rewrite rewrite = new Rewrite(table, dead, shift);
+    rewrite.run();
+    boolean expires = new Expiry(table, dead, shift).isNeeded();
+    shift.requireLeave();
+    if (!expires) {
+      return finished(table.move(seal.finished()));
+    }
+    rewrite.dropRemovedEntries();
+    return table.move(seal.waiting(table.current()));
+  }
+
+  private SealedTable finished(SealedTable table) {
+    owesCount = true;
+    finder = null;
+    return table;
+  }
+
+  private long waitUntil(long due, String what) {
+    waitingFor = what + ", at " + Instant.ofEpochMilli(due).truncatedTo(ChronoUnit.SECONDS);
+    return due;
+  }
+}

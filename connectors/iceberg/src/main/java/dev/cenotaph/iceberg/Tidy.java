@@ -1,0 +1,90 @@
+package dev.cenotaph.iceberg;
+
+import dev.cenotaph.iceberg.files.TableFiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+
+/**
+ * The only code that deletes a file. A file goes if no snapshot has it, and it was either written
+ * or scheduled by a hub under an earlier seal. No commit that could add such a file can still land.
+ */
+final class Tidy {
+  private static final String SCHEDULE = "expired.avro";
+  private static final Pattern OWN =
+      Pattern.compile("[0-9]+-[-0-9a-z]+\\.(parquet|avro|expired\\.avro)");
+
+  private Tidy() {}
+
+  /** Has these files deleted after the seal's next move, but for those that the table then has. */
+  static void schedule(SealedTable table, Set<String> paths) throws IOException {
+    try (var out = new DataFileWriter<>(new GenericDatumWriter<String>())) {
+      out.setCodec(CodecFactory.deflateCodec(1));
+      out.create(
+          Schema.create(Schema.Type.STRING),
+          table.io().newOutputFile(table.newFile(SCHEDULE)).create());
+      for (String path : paths) {
+        out.append(path);
+      }
+    }
+  }
+
+  static void run(SealedTable table, Shift shift) throws IOException, InterruptedException {
+    // The folder is read first. The seal of each file in it is then the present one, or has passed.
+    List<String> schedules = new ArrayList<>();
+    Set<String> going = new HashSet<>();
+    for (String path : table.io().list(table.ownFolder())) {
+      if (OWN.matcher(TableFiles.nameOf(path)).matches() && !table.isOfThisSeal(path)) {
+        if (path.endsWith(SCHEDULE)) {
+          schedules.add(path);
+          going.addAll(read(table, path));
+        } else {
+          going.add(path);
+        }
+      }
+    }
+    going.removeAll(inUse(table, shift));
+    shift.requireLeave();
+    table.io().delete(going);
+    table.io().delete(schedules);
+  }
+
+  private static Set<String> inUse(SealedTable table, Shift shift)
+      throws IOException, InterruptedException {
+    Listing listing = Listing.of(table, shift.workers());
+    return listing.reachedFrom(listing.snapshots);
+  }
+
+  /** One that is cut short was never followed by its commit. One that has gone is done. */
+  private static List<String> read(SealedTable table, String schedule) throws IOException {
+    byte[] bytes;
+    try (InputStream in = table.io().newInputFile(schedule).newStream()) {
+      bytes = in.readAllBytes();
+    } catch (IOException | RuntimeException e) {
+      if (TableFiles.isMissing(e)) {
+        return List.of();
+      }
+      throw e;
+    }
+    List<String> paths = new ArrayList<>();
+    try (var in =
+        new DataFileStream<>(new ByteArrayInputStream(bytes), new GenericDatumReader<Object>())) {
+      in.forEach(path -> paths.add(table.io().path(path.toString())));
+      return paths;
+    } catch (IOException | AvroRuntimeException cutShort) {
+      return List.of();
+    }
+  }
+}

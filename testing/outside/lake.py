@@ -1,0 +1,291 @@
+"""Operators' procedures in a sequence that a seed draws, on an Iceberg table that PyIceberg writes.
+
+Each meets a round that is under way. Every write also goes to a plain twin table. After each
+procedure the two must have the same live rows, and once the erasures settle, no file has a dead one.
+"""
+
+import collections
+import io
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import time
+import urllib.request
+
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+
+import pyarrow
+import pyarrow.fs
+import pyarrow.parquet
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import CommitFailedException
+
+from cluster import eventually, require, running
+from customers import STORE
+from procedures import Operator
+
+LAKE, TABLE, TWIN = "lake", "db.payments", "db.twin"
+KEY, SECRET, REGION = "test-key", "test-secret", "us-east-1"
+SCHEMA = pyarrow.schema(
+    [
+        ("id", pyarrow.int64()),
+        ("customer", pyarrow.string()),
+        ("generation", pyarrow.int64()),
+        ("tags", pyarrow.list_(pyarrow.string())),
+    ]
+)
+PORTS = "s3.port s3.port.iceberg s3.port.grpc master.port master.port.grpc".split()
+PORTS += "filer.port filer.port.grpc volume.port volume.port.grpc".split()
+
+
+class Server:
+    """SeaweedFS, which is both the S3 server and the catalog."""
+
+    def __init__(self, folder, port):
+        self.folder, self.port, self.data = folder, port, folder / "weed"
+        self.s3, self.catalog = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+        self.data.mkdir()
+        keys = [{"accessKey": KEY, "secretKey": SECRET}]
+        user = {"name": "lake", "actions": ["Admin", "Read", "Write", "List"], "credentials": keys}
+        (folder / "users.json").write_text(json.dumps({"identities": [user]}))
+
+    def start(self):
+        words = "weed -logtostderr server -ip=127.0.0.1 -master.peers=none -master.telemetry=false"
+        words += " -master.volumeSizeLimitMB=64 -volume.max=100 -volume.minFreeSpace=0 -s3"
+        words += " -volume.preStopSeconds=0"
+        ports = [f"-{name}={self.port + n}" for n, name in enumerate(PORTS)]
+        paths = [f"-dir={self.data}", f"-s3.config={self.folder}/users.json"]
+        with open(self.folder / "weed.log", "a") as log:
+            self.process = subprocess.Popen(
+                [*words.split(), *ports, *paths], cwd=self.data, stdout=log, stderr=log
+            )
+        eventually("the catalog listens", self._listens)
+
+    def _listens(self):
+        try:
+            return urllib.request.urlopen(self.catalog + "/v1/config", timeout=5).close() is None
+        except OSError:
+            return False
+
+    def create_bucket(self):
+        master, filer = (f"127.0.0.1:{self.port + n}.{self.port + n + 1}" for n in (3, 5))
+        subprocess.run(
+            ["weed", "shell", "-master", master, "-filer", filer],
+            input=b"s3tables.bucket -create -name lake -account admin",
+            capture_output=True,
+            check=True,
+        )
+
+    def stop(self):
+        self.process.kill()
+        self.process.wait()
+
+
+class Lake:
+    def __init__(self, cluster, server, random):
+        self.cluster, self.server, self.random = cluster, server, random
+        self.generations = {f"cus-{n}": 1 for n in range(60)}
+        self.ids = itertools.count()
+        s3 = {"endpoint": server.s3, "access-key-id": KEY, "secret-access-key": SECRET}
+        s3 = {f"s3.{name}": value for name, value in {**s3, "region": REGION}.items()}
+        self.catalog = RestCatalog(LAKE, uri=server.catalog, prefix="lake", **s3)
+        self.catalog.create_namespace("db")
+        for name in TABLE, TWIN:
+            self.catalog.create_table(name, SCHEMA)
+
+    def join(self):
+        s3 = {"endpoint": self.server.s3, "region": REGION, "access_key": KEY, "secret_key": SECRET}
+        tables = {TABLE: {"subject": "customer", "generation": "generation"}}
+        settings = {"catalog": self.server.catalog, "prefix": "lake", "s3": s3, "tables": tables}
+        file = self.server.folder / "lake.json"
+        file.write_text(json.dumps({**settings, "keep_snapshots_s": 1}))
+        kind = "--kind iceberg --level counted".split()
+        self.cluster.do("store", "add", LAKE, *kind, "--settings-file", file)
+
+    def live(self):
+        return [subject for subject, generation in self.generations.items() if generation % 2]
+
+    def write(self, stale=()):
+        owners = [(subject, self.generations[subject]) for subject in self.live()]
+        rows = [
+            {"id": next(self.ids), "customer": subject, "generation": generation, "tags": [subject]}
+            for subject, generation in owners + [(subject, None) for subject in stale]
+        ]
+        rows = pyarrow.Table.from_pylist(rows, SCHEMA)
+
+        def appended(name):
+            try:
+                return self.catalog.load_table(name).append(rows) is None
+            except CommitFailedException:
+                return False
+
+        for name in TABLE, TWIN:
+            eventually("an append wins", lambda name=name: appended(name))
+
+    def erase(self, subject=None):
+        subject = subject or self.random.choice(self.live())
+        body = {"subject": subject, "expected_generation": self.generations[subject]}
+        self.cluster.ask("POST", "/v1/erasures", body)
+        self.generations[subject] += 1
+        return subject
+
+    def is_live(self, row):
+        return (row["generation"] or 1) == self.generations[row["customer"]]
+
+    def rows(self, name):
+        def read():
+            try:
+                return [self.catalog.load_table(name).scan().to_arrow().sort_by("id").to_pylist()]
+            except OSError:
+                # A round has expired the snapshot, or the server is starting.
+                return None
+
+        return eventually(f"{name} can be read", read)[0]
+
+    def require_no_loss(self):
+        rows, twin = (
+            [row for row in self.rows(name) if self.is_live(row)] for name in (TABLE, TWIN)
+        )
+        require(rows == twin, f"The table has {len(rows)} live rows, and its twin {len(twin)}")
+
+    def states(self):
+        return collections.Counter(e["state"] for e in self.cluster.listed("/v1/erasures"))
+
+    def settle(self):
+        self.cluster.do("store", "round", LAKE)
+        eventually("every erasure settles", lambda: not self.states()["partial"])
+        self.require_no_loss()
+        require(all(map(self.is_live, self.rows(TABLE))), "The table shows an erased row")
+
+    def dead_rows_in_files(self):
+        """PyIceberg leaves the files of a commit that lost, so only those of a snapshot count."""
+        s3 = pyarrow.fs.S3FileSystem(
+            access_key=KEY, secret_key=SECRET, region=REGION, endpoint_override=self.server.s3
+        )
+        table = self.catalog.load_table(TABLE)
+        paths = {
+            task.file.file_path.removeprefix("s3://")
+            for snapshot in table.snapshots()
+            for task in table.scan(snapshot_id=snapshot.snapshot_id).plan_files()
+        }
+        own = f"{table.location().removeprefix('s3://')}/data/cenotaph-{table.metadata.table_uuid}"
+        paths |= {file.path for file in s3.get_file_info(pyarrow.fs.FileSelector(own))}
+        dead = []
+        for path in (path for path in paths if path.endswith(".parquet")):
+            with s3.open_input_file(path) as stream:
+                rows = pyarrow.parquet.ParquetFile(io.BytesIO(stream.read())).read().to_pylist()
+            dead += [row for row in rows if not self.is_live(row)]
+        return dead
+
+
+class LakeOperator(Operator):
+    def __init__(self, cluster, lake, random):
+        super().__init__(cluster, None, random, 1)
+        self.lake = lake
+
+    def choices(self):
+        steps = [self.kill_hubs, self.crash_everything, self.restart_server, self.restore_lake]
+        steps += [self.restore_authority, self.recover_authority]
+        return [*steps, self.reopen, self.hold, self.pause]
+
+    def kill_hubs(self):
+        for hub in self.cluster.nodes_of("(hub)"):
+            with self.stopped(hub, cleanly=False):
+                self.lake.write()
+
+    def restart_server(self):
+        self.lake.settle()
+        self.lake.server.stop()
+        self.lake.erase()
+        self.cluster.do("store", "round", LAKE)
+        time.sleep(1)
+        require(self.lake.states()["partial"], "An erasure settled while the lake was down")
+        self.lake.server.start()
+
+    def restore_lake(self):
+        lake, backup = self.lake, self.lake.server.folder / "backup"
+        lake.settle()
+        lake.server.stop()
+        shutil.copytree(lake.server.data, backup)
+        lake.server.start()
+        subject = lake.erase()
+        lake.settle()
+        lake.server.stop()
+        shutil.rmtree(lake.server.data)
+        backup.rename(lake.server.data)
+        lake.server.start()
+        eventually(
+            "the restored rows are recorded as a lapse",
+            lambda: any(
+                erasure["subject"] == subject and erasure["stores"][LAKE]["lapses"]
+                for erasure in self.cluster.listed("/v1/erasures")
+            ),
+        )
+        eventually(
+            "the restored rows go with no order",
+            lambda: all(row["customer"] != subject for row in lake.rows(TABLE)),
+        )
+
+    def reopen(self):
+        subject = self.lake.erase()
+        self.lake.settle()
+        tombstone = self.lake.generations[subject]
+        eventually(
+            f"{subject} is reopened",
+            lambda: self.cluster.attempt("reopen", subject, "--expected-generation", tombstone),
+        )
+        self.lake.generations[subject] += 1
+        self.lake.write(stale=[subject])
+        self.lake.erase()
+
+    def hold(self):
+        subject = self.random.choice([s for s in self.lake.live() if self.lake.generations[s] == 1])
+        hold = self.cluster.ask("POST", "/v1/holds", {"subject": subject, "reason": "A case"})
+        self.cluster.erase(subject)
+        self.lake.erase(self.random.choice([s for s in self.lake.live() if s != subject]))
+        self.lake.settle()
+        self.cluster.do("hold", "lift", hold["id"])
+        eventually(
+            "the held erasure starts",
+            lambda: self.cluster.ask("GET", f"/v1/subjects/{subject}")["erased"],
+        )
+        self.lake.generations[subject] += 1
+
+    def pause(self):
+        self.lake.settle()
+        self.cluster.do("store", "pause", LAKE)
+        subject = self.lake.erase()
+        self.cluster.attempt("store", "round", LAKE)
+        time.sleep(3)
+        rows = self.lake.rows(TABLE)
+        require(any(row["customer"] == subject for row in rows), "A paused store was swept")
+        self.cluster.do("store", "resume", LAKE)
+
+
+def check(random, folder, port):
+    server = Server(folder, port)
+    server.start()
+    try:
+        server.create_bucket()
+        topology = {"hubs": 2, "stores": [{"name": STORE, "kind": "key-value"}]}
+        with running(folder, port + len(PORTS), topology) as cluster:
+            lake = Lake(cluster, server, random)
+            lake.write()
+            lake.join()
+            operator = LakeOperator(cluster, lake, random)
+            for step in random.sample(operator.choices(), len(operator.choices())):
+                print(" ", step.__name__)
+                lake.write()
+                lake.erase()
+                cluster.do("store", "round", LAKE)
+                time.sleep(random.random())
+                step()
+                operator.settle()
+                lake.require_no_loss()
+                lake.settle()
+                require(not lake.dead_rows_in_files(), "A file has an erased row")
+            eventually("every alert ends", lambda: not cluster.listed("/v1/alerts"))
+    finally:
+        server.stop()
