@@ -16,6 +16,16 @@ public interface Throttle {
   /** Says how much the work has written. It may sleep, to spare the disk. */
   default void wrote(long bytes) {}
 
+  /**
+   * Always unlimited.
+   *
+   * @deprecated The rate now follows the disk. Call {@link #wrote} after each small step.
+   */
+  @Deprecated
+  default long bytesPerSecond() {
+    return Long.MAX_VALUE;
+  }
+
   /** The same pace, with a check before each rest that may throw to stop the work. */
   default Throttle after(Runnable check) {
     Throttle pace = this;
