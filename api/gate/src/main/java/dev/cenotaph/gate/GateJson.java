@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The gate's bodies. A field that is missing is read in the way that shows and deletes least. */
@@ -94,6 +95,67 @@ final class GateJson {
       throw new GateException(503, "The gate's answer is malformed");
     }
     return new ServiceGate.Vouch(vouched, needs);
+  }
+
+  static byte[] screening(List<String> subjects) {
+    String joined = String.join(" ", subjects);
+    var bytes = new ByteArrayOutputStream(BYTES_EACH + joined.length());
+    try (JsonGenerator out = JSON.createGenerator(bytes)) {
+      out.writeStartObject();
+      out.writeStringField("subjects", joined);
+      out.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  static StreamGate.Screened screened(byte[] body, int asked) {
+    long[] generations = null;
+    int subjects = 0;
+    long stamp = 0;
+    String closed = "";
+    try (JsonParser in = JSON.createParser(body)) {
+      expect(in, in.nextToken(), JsonToken.START_OBJECT);
+      for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+        in.nextToken();
+        switch (field) {
+          case "subjects" -> subjects = in.getIntValue();
+          case "fenced" -> generations = generations(in, asked);
+          case "stamp" -> stamp = in.getLongValue();
+          case "closed" -> closed = in.getText();
+          default -> in.skipChildren();
+        }
+      }
+      if (generations == null || subjects != asked) {
+        throw new JsonParseException(in, "Not every subject was screened");
+      }
+    } catch (IOException e) {
+      throw new GateException(503, "The gate's answer is malformed");
+    }
+    return new StreamGate.Screened(generations, stamp, closed);
+  }
+
+  private static long[] generations(JsonParser in, int asked) throws IOException {
+    long[] generations = new long[asked];
+    Arrays.fill(generations, 1);
+    while (nextItem(in)) {
+      int index = -1;
+      long generation = 0;
+      for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+        in.nextToken();
+        switch (field) {
+          case "index" -> index = in.getIntValue();
+          case "generation" -> generation = in.getLongValue();
+          default -> in.skipChildren();
+        }
+      }
+      if (index < 0 || index >= asked || generation < 2) {
+        throw new JsonParseException(in, "A fence is incomplete");
+      }
+      generations[index] = generation;
+    }
+    return generations;
   }
 
   /** The {@code detail} of a problem, or nothing. */

@@ -113,6 +113,12 @@ public final class HubGate {
     return new ServiceGate(hubs, path.substring(0, path.lastIndexOf('/')));
   }
 
+  /** The calls that a library for Kafka makes. */
+  public StreamGate forStream() {
+    String store = path.substring(0, path.lastIndexOf('/'));
+    return new StreamGate(this, hubs, store, late -> late.forEach(unanswered::offer), this::handIn);
+  }
+
   private void handIn() {
     List<Write> late = new ArrayList<>();
     if (unanswered.drainTo(late, MOST_PER_CALL) > 0) {
@@ -134,7 +140,7 @@ public final class HubGate {
     return !id.isEmpty() && id.length() <= LONGEST_ID;
   }
 
-  private static void checkSubject(String id) {
+  static void checkSubject(String id) {
     if (!isSubject(id)) {
       throw new IllegalArgumentException(
           "A subject id must be 1 to 128 printable ASCII characters with no space");

@@ -2,6 +2,7 @@ package dev.cenotaph.kafka;
 
 import dev.cenotaph.gate.GateException;
 import dev.cenotaph.gate.HubGate;
+import dev.cenotaph.gate.StreamGate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -39,10 +40,10 @@ public final class KafkaGate {
   /** A record whose subject was live after it was polled. Pass its generation to every write. */
   public record Incoming<K, V>(String subject, long generation, ConsumerRecord<K, V> record) {}
 
-  private final HubGate gate;
+  private final StreamGate gate;
 
   public KafkaGate(HubGate gate) {
-    this.gate = gate;
+    this.gate = gate.forStream();
   }
 
   /**

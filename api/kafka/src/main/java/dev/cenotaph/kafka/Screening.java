@@ -2,6 +2,7 @@ package dev.cenotaph.kafka;
 
 import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.gate.HubGate.Reading;
+import dev.cenotaph.gate.StreamGate;
 import dev.cenotaph.kafka.KafkaGate.Incoming;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,15 +22,14 @@ final class Screening<K, V> {
   /** {@code subject} is an index among those that are asked about, or -1 if nobody can tell. */
   private record Seen<K, V>(ConsumerRecord<K, V> record, int subject, @Nullable Label label) {}
 
-  private final HubGate gate;
+  private final StreamGate gate;
   private final Consumer<K, V> consumer;
   private final Function<ConsumerRecord<K, V>, @Nullable String> subjectOf;
   private final List<String> subjects = new ArrayList<>();
-  private final Map<String, Integer> indexes = new HashMap<>();
   private final List<Reading> readings = new ArrayList<>();
 
   Screening(
-      HubGate gate,
+      StreamGate gate,
       Consumer<K, V> consumer,
       Function<ConsumerRecord<K, V>, @Nullable String> subjectOf) {
     this.gate = gate;
@@ -56,7 +56,7 @@ final class Screening<K, V> {
     }
     while (readings.size() < subjects.size()) {
       int end = Math.min(subjects.size(), readings.size() + HubGate.MOST_PER_CALL);
-      readings.addAll(gate.judge(List.of(), subjects.subList(readings.size(), end)).reads());
+      readings.addAll(gate.read(subjects.subList(readings.size(), end)));
     }
     List<Incoming<K, V>> live = new ArrayList<>(polled.count());
     Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(polled.nextOffsets());
@@ -83,20 +83,15 @@ final class Screening<K, V> {
       Label label = Label.of(record.headers());
       if (label != null || record.headers().lastHeader(Label.PROBE_HEADER) == null) {
         String subject = label != null ? label.subject() : subjectOf.apply(record);
-        boolean known = label != null || (subject != null && HubGate.isSubject(subject));
-        seen.add(new Seen<>(record, known && subject != null ? indexOf(subject) : -1, label));
+        if (subject != null && (label != null || HubGate.isSubject(subject))) {
+          seen.add(new Seen<>(record, subjects.size(), label));
+          subjects.add(subject);
+        } else {
+          seen.add(new Seen<>(record, -1, null));
+        }
       }
     }
     return seen;
-  }
-
-  private int indexOf(String subject) {
-    return indexes.computeIfAbsent(
-        subject,
-        first -> {
-          subjects.add(subject);
-          return subjects.size() - 1;
-        });
   }
 
   /** Gives the first record that cannot be judged, and keeps none that follows it. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.gate.GateException;
 import dev.cenotaph.gate.HubGate;
+import dev.cenotaph.gate.StreamGate;
 import dev.cenotaph.kafka.KafkaGate.Outgoing;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,14 +30,14 @@ public final class Sending<K, V> {
 
   private record Handed(int index, Future<RecordMetadata> acknowledged) {}
 
-  private final HubGate gate;
+  private final StreamGate gate;
   private final Producer<K, V> producer;
   private final List<Outgoing<K, V>> records;
   private final Outcome[] outcomes;
   private List<Handed> handed = new ArrayList<>();
   private int tries;
 
-  Sending(HubGate gate, Producer<K, V> producer, List<Outgoing<K, V>> records) {
+  Sending(StreamGate gate, Producer<K, V> producer, List<Outgoing<K, V>> records) {
     this.gate = gate;
     this.producer = producer;
     this.records = List.copyOf(records);
@@ -97,7 +98,7 @@ public final class Sending<K, V> {
     List<HubGate.Answer> answers = new ArrayList<>();
     for (int from = 0; from < indexes.length; from += HubGate.MOST_PER_CALL) {
       int to = Math.min(indexes.length, from + HubGate.MOST_PER_CALL);
-      answers.add(stamped(gate.judge(writes.subList(from, to), List.of())));
+      answers.add(stamped(gate.judge(writes.subList(from, to))));
     }
     int next = 0;
     for (HubGate.Answer answer : answers) {

@@ -101,6 +101,7 @@ public final class HubMain {
             routes -> {
               var gate = new GateRoute(tenants, participant.gate(), participant.host().fences());
               gate.addTo(routes);
+              new ScreenRoute(gate).addTo(routes);
               new VouchRoute(gate, participant.gate(), participant.host().fences()).addTo(routes);
               var downloads = new DownloadRoute(gate, config.self().http());
               downloads.addTo(routes);

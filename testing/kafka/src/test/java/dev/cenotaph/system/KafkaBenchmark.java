@@ -42,7 +42,7 @@ class KafkaBenchmark extends KafkaFixture {
   /** The first round only warms the JVMs up. */
   @Test
   void rates() throws Exception {
-    stage.createTopic("plain", 6);
+    stage.createTopic("plain", 6, LIMIT, Long.toString(LIMIT_MS));
     stage.createTopic("gated", 6, LIMIT, Long.toString(LIMIT_MS));
     stage.add(0, "gated", "fenced", GROUP);
     KafkaGate gate = stage.gate("gated");

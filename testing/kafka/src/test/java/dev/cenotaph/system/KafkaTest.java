@@ -8,17 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
 import dev.cenotaph.gate.GateException;
 import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.Outcome;
 import dev.cenotaph.kafka.SendException;
 import dev.cenotaph.kafka.UnlabelledRecordException;
+import dev.cenotaph.protocol.Json;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -234,6 +238,50 @@ class KafkaTest extends KafkaFixture {
     assertThat(stage.send("newer", 3, "sam").get(0)).isInstanceOf(Outcome.Sent.class);
     assertThat(stage.work("again")).containsExactly("sam");
     assertThat(cluster.erasure(id).at("/stores/again/lapses").asInt()).isZero();
+  }
+
+  @Test
+  void aLargeBatchGetsTheSameVerdictsAsSmallOnes() throws Exception {
+    KafkaGate gate = stage.join("bulk", 1);
+    cluster.awaitComplete(cluster.erase("back"));
+    cluster.operate("POST", "/v1/subjects/back/reopen", Map.of()).expect(200);
+    cluster.erase("gone");
+    List<KafkaGate.Outgoing<String, String>> odd = new ArrayList<>();
+    for (String subject : List.of("back", "gone", "\"quoted\\", "leaving")) {
+      for (long generation = 0; generation <= 3; generation++) {
+        odd.add(job("bulk", subject, generation, subject));
+      }
+    }
+    List<KafkaGate.Outgoing<String, String>> all = new ArrayList<>(odd);
+    all.addAll(Collections.nCopies(HubGate.MOST_PER_CALL + 100, job("bulk", "plain", 1, "plain")));
+    all.addAll(odd);
+    try (var producer = stage.producer(Map.of())) {
+      List<String> small = words(gate.send(producer, odd).await());
+      List<String> large = words(gate.send(producer, all).await());
+      assertThat(small).filteredOn("sent"::equals).hasSize(3);
+      assertThat(large)
+          .startsWith(small.toArray(String[]::new))
+          .endsWith(small.toArray(String[]::new));
+    }
+    assertThat(cluster.audit("gone", "write_refused")).hasSize(12);
+
+    cluster.erase("leaving");
+    assertThat(HashMultiset.create(stage.work("bulk")).entrySet())
+        .containsExactlyInAnyOrder(
+            Multisets.immutableEntry("back", 3),
+            Multisets.immutableEntry("\"quoted\\", 3),
+            Multisets.immutableEntry("plain", HubGate.MOST_PER_CALL + 100));
+    for (String subjects :
+        List.of("", "a  b", "a ", "é", "a ".repeat(HubGate.MOST_PER_CALL) + "a")) {
+      String body = Json.MAPPER.writeValueAsString(Map.of("subjects", subjects));
+      cluster
+          .send("hub-0", cluster.tokens.writer(), "POST", "/v1/stores/bulk/screen", body)
+          .expect(400);
+    }
+  }
+
+  private static List<String> words(List<Outcome> outcomes) {
+    return outcomes.stream().map(one -> one instanceof Outcome.Sent ? "sent" : "" + one).toList();
   }
 
   @Test
