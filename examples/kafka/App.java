@@ -46,8 +46,8 @@ public class App {
   /** A real topic's limit is five minutes. This one is short, so that the example is. */
   static void create() throws Exception {
     try (Admin admin = Admin.create(CLIENT)) {
-      var limit = Map.of("message.timestamp.before.max.ms", "5000");
-      var jobs = new NewTopic("jobs", 3, (short) 3).configs(limit);
+      var settings = Map.of("message.timestamp.before.max.ms", "5000", "compression.type", "zstd");
+      var jobs = new NewTopic("jobs", 3, (short) 3).configs(settings);
       admin.createTopics(List.of(jobs, new NewTopic("plain", 3, (short) 3))).all().get();
     }
   }

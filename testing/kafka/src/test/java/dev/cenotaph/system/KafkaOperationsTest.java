@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** What operators do to the topics and to the cluster. */
@@ -128,6 +130,16 @@ class KafkaOperationsTest extends KafkaFixture {
     stage.command(0, "store", "resume", "shared");
     cluster.awaitComplete(ed);
     assertThat(stage.raw("shared")).isEmpty();
+  }
+
+  @Test
+  void aCommitPastTheEndOfTheLogTrimsNothing() throws Exception {
+    stage.join("cut", 1, GROUP);
+    var beyond = Map.of(new TopicPartition("cut", 0), new OffsetAndMetadata(1000));
+    stage.brokers.admin.alterConsumerGroupOffsets(GROUP, beyond).all().get();
+    stage.send("cut", 1, "fay");
+    stage.awaitClosed("cut", cluster.erase("anyone"));
+    assertThat(stage.raw("cut")).containsExactly("fay");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.KafkaGate.Outgoing;
@@ -72,9 +73,14 @@ final class KafkaStage implements AutoCloseable {
   private final Path dir;
 
   KafkaStage(Path dir) throws IOException {
+    this(dir, () -> TestCluster.upWithArchive(dir.resolve("run"), ServiceStage.topology(2)));
+  }
+
+  /** The cluster starts while the brokers do. */
+  KafkaStage(Path dir, Io.Call<TestCluster> start) throws IOException {
     this.dir = dir;
     brokers = new Brokers(dir.resolve("kafka"));
-    cluster = TestCluster.upWithArchive(dir.resolve("run"), ServiceStage.topology(2));
+    cluster = start.call();
     brokers.awaitReady();
   }
 

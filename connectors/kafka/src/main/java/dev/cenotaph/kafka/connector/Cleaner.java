@@ -79,8 +79,8 @@ final class Cleaner {
     Topics topics = Topics.describe(admin, settings.topics());
     Optional<Fences> closed = prober.closedFor(topics).flatMap(job::at);
     Set<TopicPartition> all = topics.partitions().keySet();
-    Map<TopicPartition, Long> firsts = offsets(all, OffsetSpec.earliest());
-    Map<TopicPartition, Long> ends = offsets(all, OffsetSpec.latest());
+    Map<TopicPartition, Long> firsts = Clients.offsets(admin, all, OffsetSpec.earliest());
+    Map<TopicPartition, Long> ends = Clients.offsets(admin, all, OffsetSpec.latest());
     boolean starting = logs.isEmpty();
     follow(topics, firsts);
     if (starting && !ends.equals(firsts)) {
@@ -97,14 +97,6 @@ final class Cleaner {
     }
     job.report(report(topics, closed.map(Fences::point).orElse(FencePoint.START)));
     trimIfDue(topics, firsts);
-  }
-
-  private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which)
-      throws StoreFailure, InterruptedException {
-    var listed = admin.listOffsets(Maps.asMap(partitions, partition -> which)).all();
-    return Map.copyOf(
-        Maps.transformValues(
-            Clients.await(listed, "list the topics' offsets"), info -> info.offset()));
   }
 
   /** A partition that is new, or has gone back, is read from its first offset. */
@@ -199,7 +191,7 @@ final class Cleaner {
             beyond.put(partition, requireNonNull(ends.get(partition)) + 1);
           }
         });
-    offsets(edges.at(beyond).outOfRange(), OffsetSpec.earliest())
+    Clients.offsets(admin, edges.at(beyond).outOfRange(), OffsetSpec.earliest())
         .forEach(
             (partition, first) -> {
               if (first == logOf(partition).first()) {

@@ -1,18 +1,22 @@
 package dev.cenotaph.kafka.connector;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -91,6 +95,14 @@ record Clients(Map<String, String> given) {
     all.put("metric.reporters", "");
     all.putAll(own);
     return all;
+  }
+
+  static Map<TopicPartition, Long> offsets(
+      Admin admin, Set<TopicPartition> partitions, OffsetSpec which)
+      throws StoreFailure, InterruptedException {
+    var listed = admin.listOffsets(Maps.asMap(partitions, partition -> which)).all();
+    return Map.copyOf(
+        Maps.transformValues(await(listed, "list the topics' offsets"), info -> info.offset()));
   }
 
   static <T> T await(Future<T> answer, String doing) throws StoreFailure, InterruptedException {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -27,13 +28,21 @@ record Trimmer(KafkaSettings settings, Admin admin) {
               admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata(),
               "read the offsets of the group " + group));
     }
+    if (commits.isEmpty()) {
+      return;
+    }
+    Map<TopicPartition, Long> ends = Clients.offsets(admin, firsts.keySet(), OffsetSpec.latest());
     Map<TopicPartition, RecordsToDelete> done = new HashMap<>();
     firsts.forEach(
         (partition, first) -> {
+          long end = ends.getOrDefault(partition, first);
+          // A commit past the end is of a log that was since cut short, and says nothing of this
+          // one.
           long committed =
               settings.trimAfter().getOrDefault(partition.topic(), List.of()).stream()
                   .map(group -> commits.getOrDefault(group, Map.of()).get(partition))
-                  .mapToLong(commit -> commit == null ? 0 : commit.offset())
+                  .mapToLong(
+                      commit -> commit == null || commit.offset() > end ? 0 : commit.offset())
                   .min()
                   .orElse(0);
           long before = Math.min(committed, read.getOrDefault(partition, first));

@@ -1,0 +1,42 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.KafkaStage.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.kafka.Outcome;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** A Kafka store joins a cluster of the last release, and then goes through the next upgrade. */
+class KafkaUpgradeCheck extends MixedBuilds {
+  @Test
+  void itJoinsOnlyAtLevel6AndThenOutlastsAnUpgrade() throws Exception {
+    up(
+        Build.RELEASED,
+        "{\"stores\": [{\"name\": \"ledger\", \"kind\": \"key-value\"}], \"hubs\": 2}");
+    String old = eraseAnother();
+    try (KafkaStage stage = new KafkaStage(dir, () -> cluster)) {
+      stage.createTopic("jobs", 2);
+      restartAll(Build.THIS);
+      assertThat(stage.add(4, "jobs", "fenced", GROUP)).contains("Run cenotaph upgrade first");
+      upgrade(0);
+      stage.add(0, "jobs", "fenced", GROUP);
+      cluster.awaitComplete(old);
+
+      stage.send("jobs", 1, "ann", "bo");
+      String id = cluster.erase("ann");
+      restartAll(Build.NEXT);
+      upgrade(0);
+      assertThat(stage.send("jobs", 1, "ann")).containsExactly(new Outcome.Refused("erased", 2));
+      stage.assertStaysPending(id, "jobs");
+      assertThat(stage.work("jobs")).containsExactly("bo");
+      cluster.awaitComplete(id);
+    }
+  }
+
+  private void restartAll(Build build) throws IOException {
+    for (String node : cluster.layout.nodes()) {
+      restart(node, build);
+    }
+  }
+}
