@@ -1258,6 +1258,38 @@ paths:
       responses:
         "202": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/screen:
+    post:
+      operationId: screen
+      tags: [hub]
+      summary: Name those of a Kafka store's subjects that are not at generation 1. Take a write that differs to the gate
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subjects]
+              additionalProperties: false
+              properties:
+                subjects: {type: string, description: "1 to 10,000 ids, with a space between them"}
+      responses:
+        "200":
+          description: Behind a barrier, as at the gate. An even generation is erased
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [subjects, fenced, stamp, closed]
+                additionalProperties: false
+                properties:
+                  subjects: {type: integer}
+                  fenced: {type: array, items: {type: object, required: [index, generation], properties: {index: {type: integer}, generation: {type: integer}}}}
+                  stamp: {type: integer}
+                  closed: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/uploads:
     post:
       operationId: signUpload

@@ -119,6 +119,7 @@ class OpenApiTest {
             "POST /v1/stores/{store}/lists",
             "POST /v1/stores/{store}/move",
             "POST /v1/stores/{store}/nodes",
+            "POST /v1/stores/{store}/screen",
             "POST /v1/stores/{store}/uploads",
             "POST /v1/stores/{store}/vouch");
   }
