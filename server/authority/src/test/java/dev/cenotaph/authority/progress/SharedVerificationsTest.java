@@ -100,6 +100,18 @@ class SharedVerificationsTest {
     assertThat(tableBytes(sharing, "one")).isLessThan(tableBytes(apart, "other") / 5);
   }
 
+  @Test
+  void aNewErasureIsDescribedInFullThoughOnlyTheStoresThatHaveConfirmedAreRead() {
+    erase(1);
+    confirm(List.of(receipt(3), receipt(5)));
+
+    assertThat(
+            sharing.read(
+                view ->
+                    view.catalog().describeNew(view.catalog().entries(Positions.of(end)).get(0))))
+        .isEqualTo(apart.read(view -> view.erasure(end).orElseThrow()));
+  }
+
   private void assertAlike(Function<View, ?> reader) {
     assertThat(sharing.read(reader)).isEqualTo(apart.read(reader));
   }
