@@ -15,9 +15,8 @@ A disk that is put back with its spool looks sound, so only another machine can 
 
 So a lost write is reported as soon as a serving copy of its shard reaches any member that still has its mark.
 
-Nothing here says when a mark is sent, or that it is of a commit. A write path with one round of syncs can keep all four, in either of its designs.
-One sends the mark with a barrier after the log's sync. The other sends the *intended* mark beforehand, so that a log which ends short of it shows a possible loss and not a sure one.
-That changes only rule 1's code (`HeardAnswers`, `CommitNews`) and the words of the alert. Rules 2 and 3 are `LostWrites`, which alone compares and alerts, over `MembersMarks`. Rule 4 is `CommitMemory`.
+Nothing here says when a mark is sent, or that it is of a commit. From 0.6.0 a primary with followers [sends it ahead](one-round-of-syncs.md), so that a log which ends short of it shows a possible loss and not a sure one.
+Rule 1 is `HeardAnswers` and `CommitNews`. Rules 2 and 3 are `LostWrites`, which alone compares and alerts, over `MembersMarks`. Rule 4 is `CommitMemory`.
 
 ## How many marks are enough
 
