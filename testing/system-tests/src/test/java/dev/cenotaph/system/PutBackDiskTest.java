@@ -75,7 +75,7 @@ class PutBackDiskTest {
       assertThat(messagesOfCopies(cluster)).doesNotContainPattern(LOSS);
 
       for (String node : COPIES) {
-        Layout disk = Layout.of(cluster.layout.config(node));
+        Layout disk = Layout.of(cluster.layout.config(node), 0);
         soon()
             .ignoreException(NoSuchFileException.class)
             .untilAsserted(() -> copy(disk.writes(), dir.resolve(node + "-writes")));
@@ -87,7 +87,7 @@ class PutBackDiskTest {
           cluster,
           () -> {
             for (String node : COPIES) {
-              Layout disk = Layout.of(cluster.layout.config(node));
+              Layout disk = Layout.of(cluster.layout.config(node), 0);
               cluster.wipe(node);
               copy(dir.resolve(node + "-writes"), disk.writes());
               copy(dir.resolve(node + "-spool"), disk.auditSpool());
