@@ -30,11 +30,10 @@ final class WriteQueue {
   private static final long OVERLAP_MEMORY_NANOS = 1_000_000_000;
 
   /**
-   * Scheduled flushes are spaced by one more linger for each so many unanswered batches. A node
-   * that is short of CPU then gets fewer messages, and a slow disk's writers lose only a small part
-   * more.
+   * A batch of only refused writes gets no reply until they are audited, so a few unanswered
+   * batches do not stop the scheduled flushes.
    */
-  private static final int SILENT_BATCHES_PER_LINGER = 8;
+  private static final int SILENT_BATCHES_WHEN_SCHEDULED = 4;
 
   /** Over a real network, even a healthy node has this many unanswered batches besides the last. */
   private static final int SILENT_BATCHES_WHEN_HEALTHY = 2;
@@ -122,22 +121,18 @@ final class WriteQueue {
     if (queue.isEmpty()) {
       return false;
     }
-    if (scheduled && isTurn(nowNanos - queue.element().oldest().queuedAtNanos)) {
+    if (scheduled && sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_WHEN_SCHEDULED) {
       return true;
     }
     if ((crowded || throughLastUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
-      return queuedWrites >= WORTHWHILE_WHEN_CROWDED;
+      return queuedWrites >= WORTHWHILE_WHEN_CROWDED
+          || (scheduled && lingered(nowNanos - queue.element().oldest().queuedAtNanos));
     }
     return !sent.awaitsReply()
         || queuedWrites >= WORTHWHILE_WRITES
         || queue.size() > 1
         || queue.element().length() >= WORTHWHILE_BYTES
         || lingered(nowNanos - queue.element().oldest().queuedAtNanos);
-  }
-
-  private boolean isTurn(long waitedNanos) {
-    int silent = sent.silentBatches(MAX_LINGERS * SILENT_BATCHES_PER_LINGER);
-    return waitedNanos >= lingerNanos * (silent / SILENT_BATCHES_PER_LINGER - 1);
   }
 
   /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
