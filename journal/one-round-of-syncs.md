@@ -72,7 +72,7 @@ With a quick disk the loop syncs as before, which wakes no other thread. That br
 
 - A frame that is written before the last is synced has the magic number of a follower's joined frames, so the format is unchanged. Damage among such frames passes for a torn tail, which the spool's mark or another copy then shows.
 - Linux reports a failed write once to each descriptor. So each sync has its own, opened before its writes, and counts only after all earlier ones have passed.
-- A segment is left only when it is synced. On a slow disk it may grow eightfold first, since waiting at each roll would put the second sync back into the p99.
+- A segment is left only when it is synced, so the writes at a roll can still wait for two. Letting it grow instead was built and taken out, because a growing file's syncs are slower (below).
 - A primary judged its disk by whether any sync ended in a tick, which overlapping syncs would hide. It now follows one write at a time.
 - Reads rode on the next frame whenever frames were frequent. That took their p99 from 15 ms to 88, so they now go by heartbeats while frames are slow to be answered.
 
@@ -90,7 +90,8 @@ A sync seems to wait for the last page, which the one before is still writing. S
 
 ## The client
 
-After four unanswered batches a client waited up to eight beats, to spare a node that is short of CPU. It cannot tell that from a slow disk. It now adds one beat for each eight unanswered batches beyond the first eight.
+After four unanswered batches a client waits up to eight beats, to spare a node that is short of CPU. It cannot tell that from a slow disk. [Backing off eight times more gently](alternatives/clients-keep-the-beat.patch) gave the table's last column.
+**It was not kept.** Messages are a node's largest cost, and it would have kept them up just when cores are short. To have both, a reply must say that the disk is the cause.
 
 ## Not built
 

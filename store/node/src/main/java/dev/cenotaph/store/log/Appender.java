@@ -39,12 +39,6 @@ final class Appender implements AutoCloseable {
   /** Side files go only with their segment, so one ends when they would fill this many. */
   private static final int SEGMENTS_OF_SIDE_FILES = 8;
 
-  /**
-   * A segment is left only once it is synced, which on a slow disk holds up the writes behind. So
-   * that is put off until it has this many times its size.
-   */
-  private static final int MOST_GROWTH = 8;
-
   /** A segment that is to be prepared, unless the log has been cut since. */
   private record Order(long sequence, long bytes, boolean withZeros, int cuts) {}
 
@@ -230,12 +224,16 @@ final class Appender implements AutoCloseable {
         && files.bytesAfter(start) / SEGMENTS_OF_SIDE_FILES >= maxSegmentBytes;
   }
 
+  private boolean isFull() {
+    return leaving || position >= preparedBytes || isFullOfSideFiles();
+  }
+
   private void rollIfFull() {
-    boolean urgent = leaving || position >= MOST_GROWTH * maxSegmentBytes || isFullOfSideFiles();
-    if (urgent && spare.get() != null) {
+    if (isFull() && spare.get() != null) {
+      // A start takes a gap between segments for damage.
       syncs.finish();
     }
-    if (leaving || position >= preparedBytes || isFullOfSideFiles()) {
+    if (isFull()) {
       roll();
     }
   }
