@@ -64,7 +64,31 @@ final class SharedChannel extends ManagedChannel {
           SharedChannel.cancel(call);
         }
       }
+
+      @Override
+      public void sendMessage(Q message) {
+        unlessShutDown(() -> call.sendMessage(message));
+      }
+
+      @Override
+      public void halfClose() {
+        unlessShutDown(call::halfClose);
+      }
     };
+  }
+
+  /**
+   * A cancelled call refuses these, since gRPC takes it that its caller cancelled it. Here another
+   * thread may do so at any moment, and the caller learns of it only from its listener.
+   */
+  private void unlessShutDown(Runnable sending) {
+    try {
+      sending.run();
+    } catch (IllegalStateException cancelled) {
+      if (!shutDown) {
+        throw cancelled;
+      }
+    }
   }
 
   private <R> ClientCall.Listener<R> forgettingAtClose(
