@@ -17,7 +17,7 @@ The run was `main.json`'s mix with one shard a store, three copies, no preload, 
 |---|--:|--:|---|
 | The append log, on four nodes | 337 | 60 | |
 | Blob packs, on four | 75 | 0 | |
-| RocksDB's tables, on three to five | 441 | 445 | The values, a second time |
+| RocksDB's tables, on three to five | 441 | 445 | About 110 once they borrow too |
 | Lucene | 34 | 30 | |
 | Replicas' received frames | 239 | 240 | The values |
 | The logs' data blocks | 752 | 765 | 625 of records, and the block that two syncs share |
@@ -26,7 +26,15 @@ The run was `main.json`'s mix with one shard a store, three copies, no preload, 
 | The authority | 167 | 213 | Its syncs |
 | The bench's history | 58 | 57 | |
 
-The first two rows are this change, which saves about 350 bytes. The others moved with the machine's load, or with other work.
+The first two rows are the first two changes, and the key-value store came third. The others moved with the machine's load, or with other work.
+
+These are single runs of a short `main.json` at 200,000 writes/s, on quiet machines, with no violation. The first is from another machine than the other two.
+
+| Written once | Device bytes a write | p50, ms | p99, ms | A separate probe's longest sync, ms |
+|---|--:|--:|--:|--:|
+| Nothing | 2,229 | 20 | 226 | 194 |
+| The append log and blobs | 1,915 | 22 | 176 | 44 |
+| Those, and a trial of the key-value store | 1,645 | 13 | 76 | 18 |
 
 ## The design
 
@@ -61,33 +69,51 @@ Damage to the log alone used to mend itself, and now needs an operator if it hit
 
 One engine in one thread, 4M rows of 32 to 400 bytes, subjects at a Zipf exponent of 0.9, and a purge of 100 subjects. One run each on a busy machine, so the times are CPU time.
 
-| | Append log | Borrowing | Key-value | Borrowing (not kept) |
+| | Append log | Borrowing | Key-value | Borrowing |
 |---|--:|--:|--:|--:|
-| Bytes written for a row | 198 | **46** | 179 | 40 |
-| Bytes written by the first purge | 209 | 209 | 174 | 208 |
-| Applying a row, ns | 762 | 702 | 1,196 | 710 |
-| A page of 32 rows on average, µs | 50 | 90 | 39 | 68 |
-| The same from a cold cache: reads, and kB | 34, 176 | 64, 234 | 2, 28 | **34, 136** |
-| Scanning a row, ns | 269 | 279 | 587 | **1,657** |
-| Checking a row before a backup, ns | 392 | 385 | 45 | As a scan |
-| Purging a row, ns | 935 | 1,247 | 1,550 | **9,362** |
+| Bytes written for a row | 198 | **46** | 179 | 41 |
+| Bytes written by the first purge | 209 | 209 | 174 | 212 |
+| Applying a row, ns | 762 | 702 | 1,204 | 844 |
+| A page of 32 rows on average, µs | 50 | 90 | 51 | 94 |
+| The same from a cold cache: reads, and kB | 34, 176 | 64, 234 | 2, 28 | **34, 137** |
+| Scanning a row, ns | 269 | 279 | 870 | **2,121** |
+| Checking a row before a backup, ns | 392 | 385 | 57 | 52 |
+| Purging a row, ns | 935 | 1,247 | 1,045 | **7,372** |
 
 A page of the append log takes a second read for each row until the row's first purge. At `main.json`'s rate of reads that is about 0.1 core.
 
-## The key-value store keeps writing twice
+## The key-value store borrows within a bound
 
-[The trial](alternatives/key-value-borrows.patch) stores a place in each RocksDB row. It lacks the rules for crashes, and was built only to be measured.
-It would save about 370 bytes a write for as long as a benchmark runs. We did not keep it, because **the write is only put off**.
+A table is in the order of keys, and not of the log. So its purge reads the values at random, and must put them back through the memtable (`ValueMover`),
+because RocksDB's Java API has no compaction filter, and an ingested file would override newer writes. **The second write is put off to the purge, and what is saved is its merges and that purge's rewrite.**
 
-- The append log's rows lie in the log's order, so a purge reads the segments straight through and writes each value once. A table is in the order of keys. Its purge reads every value at random,
-  and must put it back through the memtable, because RocksDB's Java API has no compaction filter and an ingested file would override newer writes. Those rows are then merged as any others are.
-- With *m* merges between purges, a row costs 177 × (2 + *m*) bytes now, and 42 × (2 + *m*) + 177 × (1 + *m*) with borrowing. That is 26% less with no merge, and the same with two.
-- An hour of one of `main.json`'s shards is 22 GB. Random reads of that from a cold disk would miss the purge's deadline, and overwritten values would pile up in a store with no erasures.
-  So borrowing needs a bound of a few GB. Past it, after about five minutes at that rate, each row costs 22% more than now.
-- The purge took six times the CPU. That is about 16 CPU-s for a million of `main.json`'s writes, where the servers take 80. We think that a careful version could come to 3.5 µs a row.
+We first rejected this for that reason. Two things changed the decision.
 
-Leaving the values in the segments for good was not built. A subject's page would always be a read for each row, an export would read the store at random, and overwritten values would need a collector.
-For values this small that is a worse store.
+- On the steady machine a trial was the only run with no slow spell on the disk. It took the product from just over the disk's limit to just under it.
+- The trial's worst costs came from having no bound. An hour of one of `main.json`'s shards is 22 GB, and reading that at random from a cold disk would miss the purge's deadline. Overwritten values would also pile up in a store with no erasures.
+
+So a copy borrows at most 256 segments, or about 2 GiB, and then writes its values as before until the next purge. That is five minutes of a `main.json` ledger shard at 200,000 writes/s.
+**A longer run at that rate goes back to about 1,930 bytes a write.** At 1M writes/s over 400 shards, a shard takes 1.5 GB in an hour, and the bound is never met.
+
+With *m* merges between purges, and *n* of the moved rows afterwards, a row cost 177 × (2 + *m*) bytes and now costs 42 × (2 + *m*) + 177 × (1 + *n*). That is arithmetic, except for the first line:
+
+| Merges | Before | Now |
+|---|--:|--:|
+| None, as measured above | 353 | 253 |
+| Two before, and one after, as for a shard that takes 2,500 rows a second | 708 | 522 |
+| Two before, and two after | 708 | 699 |
+
+The price is CPU, and reads from a cold cache. Moving a row takes 5 to 6 µs, with a flat profile, or about 12 CPU-s for a million of `main.json`'s writes. It is paid at the purge's pace, and **a run with no purge does not show it**.
+A page of rows that are younger than the last purge takes a read for each row. Older rows lie in the table as they always did.
+
+| Choice | Alternative, and why not |
+|---|---|
+| **At the bound it stops borrowing.** | Moving the values then would scan the whole table for each 2 GiB, and write 22% more than before. |
+| **A purge rewrites the table first, and moves the values afterwards.** | The other order writes them twice. |
+| **A move looks the row up again**, while sweeps and that row's staged changes are held back. | Without that it would undo a write, or bring back a swept row. The trial wrote out the staged changes for each subject, and took 9.4 µs a row. |
+| **Each segment has a checksum of its own**, for the check before a backup (`SegmentSums`). It is summed as the values are borrowed. | Reading every value at random takes 2 µs a row, five times in a row's life. Summing at the flush would bless a block that had gone bad since. A wrong sum leads to the exact reading, so damage to an overwritten value raises no alert. |
+| **A place names its segment.** | The append log finds it by the row's offset. But RocksDB flushes by itself, so a replay can borrow anew for offsets that flushed rows still use. |
+| **Values return to the table.** | Left in the segments for good, every page and export would read at random, and overwritten values would need a collector. |
 
 ## The cheap bytes were not cheap
 
@@ -96,7 +122,7 @@ For values this small that is a worse store.
 | The block that two syncs share | It costs 4 KiB a sync. Padding each frame to a block would halve that, but turn blocks that are written again into new ones, which are what this disk is slow at. Java's direct I/O aligns to 4 KiB. |
 | Metadata | A log that overwrites zeros still wrote 0.8 blocks a sync. That fits an ext4 with no journal writing the inode for its changed time. Only fewer syncs would help. |
 | Zeros | They save 0.7 blocks a sync, so in bytes they pay only below about 3 KiB a sync, and a log drops them at 8. The difference is about 40 bytes a write at 200,000/s. It buys the quiet logs a sync that is 0.5 ms quicker, so it stays. |
-| A key-value replica's received frames, 143 bytes | They are what keeps a replica that has crashed from falling back by 30 s, and a repair may need those rows. They overwrite the same blocks. |
+| A replica's received frames | They keep a replica that has crashed from falling back by 30 s, and a repair may need those rows. They are now the replica's only write of a value. |
 
 ## The roofline, and what stands in the way
 
@@ -106,12 +132,13 @@ By arithmetic from these counts, at 200,000 writes/s:
 |---|--:|
 | One write of each record on each node | 860 |
 | The append log's records and indexes, and Lucene | 115 |
-| RocksDB, of which 75 would stay if it borrowed | 445 |
-| Syncs of 36 logs and the authority, beyond their records | About 300 |
-| Zeros, and the bench's history | About 130 |
-| In all | About 1,850 |
+| RocksDB's keys and places | 110 |
+| Syncs of 36 logs and the authority, beyond their records | About 400 |
+| Zeros, and the bench's history | About 140 |
+| In all | About 1,625 |
 
-The goal of 1,300 assumed that the key-value store would borrow, and that syncs cost 150. Even with the trial it would be near 1,500.
+The goal of 1,300 is missed by a quarter. It allowed 150 for the syncs, and 65 for the last row. Without those two rows the product writes 1,085 bytes, against a floor of 860.
+A sync costs 7 to 10 KiB whatever it carries, so what is left is to sync less often, or to have the shards of a node share a log.
 
 Over more than an hour, all of this is small beside the purge, which rewrites the whole store each time. The next large gain is a purge whose writes follow the erased rows.
 For the append log that could be zeroing their values where they lie. Backups share those files, so they would have to accept a blank value for a swept row.

@@ -7,11 +7,13 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Io;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hard links to the {@link LogSegment}s that hold an engine's values. Each is named by the offset
- * of the first value that was borrowed from it, so a row's offset tells its file.
+ * of the first value that was borrowed from it, or else by the next number that is free.
  *
  * <p>A segment also holds whatever else the log took, such as rows that the engine never applied.
  * So a purge does not look inside one. It {@link #cut}s the loans, moves the values that are still
@@ -42,29 +44,39 @@ public final class BorrowedSegments implements Closeable {
   private final Path folder;
   private final NavigableMap<Long, Link> links = new ConcurrentSkipListMap<>();
   private @Nullable LogSegment offered;
+  private final int mostSegments;
   private boolean linked;
+  private long newest;
 
   /** Where a value is in its segment, and its CRC-32C. */
   public record Extent(long position, int length, int checksum) {}
 
   /** Opens those of an engine's folder. */
   public BorrowedSegments(Path root) throws IOException {
+    this(root, Integer.MAX_VALUE);
+  }
+
+  /** The same, for an engine that writes its own values while it has this many. */
+  public BorrowedSegments(Path root, int mostSegments) throws IOException {
+    this.mostSegments = mostSegments;
     folder = root.resolve(FOLDER);
     if (Files.exists(folder)) {
       for (Path file : MoreFiles.listFiles(folder)) {
         links.put(Long.parseLong(String.valueOf(file.getFileName())), new Link(file));
       }
     }
+    newest = links.isEmpty() ? 0 : links.lastKey();
   }
 
   /** Drops the segments that were borrowed for records which a crash has taken from the engine. */
   public void dropAfter(long offset) throws IOException {
     drop(links.tailMap(offset, false));
+    newest = Math.min(newest, offset);
   }
 
   /**
-   * Says where the put's value will stay, or gives null if the engine must write it. Offsets must
-   * rise from call to call.
+   * Says where in the {@link #newest} segment the put's value will stay, or gives null if the
+   * engine must write it.
    */
   public @Nullable Extent borrow(PackedPut put) throws IOException {
     LogSegment segment = put.segment;
@@ -72,11 +84,13 @@ public final class BorrowedSegments implements Closeable {
       return null;
     }
     if (!segment.equals(offered)) {
-      Path file = folder.resolve(Long.toString(put.offset));
-      linked = segment.linkAs(new LogSegment.Name(file));
+      long name = Math.max(put.offset, newest + 1);
+      Path file = folder.resolve(Long.toString(name));
+      linked = links.size() < mostSegments && segment.linkAs(new LogSegment.Name(file));
       offered = segment;
       if (linked) {
-        links.put(put.offset, new Link(file));
+        links.put(name, new Link(file));
+        newest = name;
       }
     }
     if (!linked) {
@@ -84,6 +98,24 @@ public final class BorrowedSegments implements Closeable {
     }
     int checksum = Checksum.of(ByteBuffer.wrap(put.bytes, put.valueAt, put.valueLength));
     return new Extent(put.bytesInSegmentAt + put.valueAt, put.valueLength, checksum);
+  }
+
+  /** The name of the segment that was borrowed last. For the thread that borrows. */
+  public long newest() {
+    return newest;
+  }
+
+  public boolean isEmpty() {
+    return links.isEmpty();
+  }
+
+  /** Fills the buffer from a segment, as far as that goes. */
+  void read(long name, long position, ByteBuffer into) throws IOException {
+    Link link = links.get(name);
+    if (link == null) {
+      throw new NoSuchFileException(folder + "/" + name);
+    }
+    link.read(position, into);
   }
 
   /** Makes the links so far durable. */
@@ -106,9 +138,9 @@ public final class BorrowedSegments implements Closeable {
     }
   }
 
-  /** The same, for an offset that the engine had reached at a {@link #cut}. */
-  public void dropThroughCut(long offset) throws IOException {
-    drop(links.headMap(offset, true));
+  /** The same, for the segments that were there at a {@link #cut}, whose names go up to this. */
+  public void dropThroughCut(long name) throws IOException {
+    drop(links.headMap(name, true));
   }
 
   private void drop(Map<Long, Link> unneeded) throws IOException {
@@ -128,17 +160,21 @@ public final class BorrowedSegments implements Closeable {
     link.close();
   }
 
-  /** Adds the segments to a snapshot whose rows are taken. It copies one that may yet grow. */
-  public synchronized void snapshot(Path root) throws IOException {
+  /**
+   * Adds the segments to a snapshot, and copies one that may yet grow. None is dropped between the
+   * two steps.
+   */
+  public synchronized void snapshot(Path root, Io.Action first) throws IOException {
+    first.run();
     List<Link> kept = links.values().stream().filter(link -> !link.withdrawn).toList();
     if (kept.isEmpty()) {
       return;
     }
     Path to = root.resolve(FOLDER);
     DurableFiles.createFolder(to);
-    Path newest = kept.get(kept.size() - 1).file;
+    Path growing = kept.get(kept.size() - 1).file;
     for (Link link : kept) {
-      if (Files.isSameFile(link.file, newest)) {
+      if (Files.isSameFile(link.file, growing)) {
         BulkFiles.copy(link.file, to.resolve(link.file.getFileName()));
       } else {
         Snapshots.share(link.file, to);
@@ -166,7 +202,12 @@ public final class BorrowedSegments implements Closeable {
     private long windowPosition;
     private long lastEnd;
 
-    /** The checked value of the row at this offset. The bytes last until the next call. */
+    /**
+     * A checked value, whose bytes last until the next call.
+     *
+     * @param offset its segment's name. In an engine whose offsets only ever rise, its row's will
+     *     do.
+     */
     public ByteBuffer read(long offset, Extent extent) throws IOException {
       Map.Entry<Long, Link> holder = links.floorEntry(offset);
       if (holder == null) {

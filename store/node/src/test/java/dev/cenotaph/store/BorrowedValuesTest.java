@@ -6,6 +6,7 @@ import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,24 +20,29 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Random;
 import java.util.Set;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An engine that keeps its values in the log's segments. */
 class BorrowedValuesTest {
   private static final StoreKind KIND = StoreKind.APPEND_LOG;
-  private static final String ANNS = "A value of Ann's. ".repeat(30);
+
+  /** It does not compress, so it shows in RocksDB's files too. */
+  private static final String ANNS =
+      new Random(1).ints(600, '!', '~').mapToObj(Character::toString).collect(joining());
+
   private static final String IN_THIRD_ROW = "0000300003";
 
   @TempDir Path dir;
 
   @ParameterizedTest
-  @EnumSource(names = {"APPEND_LOG", "BLOB"})
+  @EnumSource(names = {"APPEND_LOG", "BLOB", "KEY_VALUE"})
   void eachOfThreeCopiesWritesAValueOnceAndAPurgeRemovesIt(StoreKind kind) throws Exception {
     try (var shard = new ThreeCopies(dir, kind, NO_TRIMMING)) {
       TestNode primary = shard.primary();
@@ -47,6 +53,7 @@ class BorrowedValuesTest {
         primary.put("bob", 20 * round + 10, 20 * round + 20);
         for (TestNode node : shard.nodes) {
           node.awaitCaughtUpWith(primary);
+          node.rows().flush();
           assertThat(filesWith(node.layout().data(), ANNS)).hasSize(1);
           assertThat(filesWith(node.home(), ANNS)).hasSize(1);
         }
@@ -64,7 +71,7 @@ class BorrowedValuesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"APPEND_LOG", "BLOB"})
+  @EnumSource(names = {"APPEND_LOG", "BLOB", "KEY_VALUE"})
   void aReplicaWritesAValueOnceAndAnOnlyCopyTwice(StoreKind kind) throws Exception {
     try (TestNode primary = new TestNode(dir, kind);
         TestNode replica = primary.replica()) {
@@ -74,6 +81,8 @@ class BorrowedValuesTest {
       primary.put("bob", 0, 5);
       replica.awaitCaughtUpWith(primary);
       primary.awaitCaughtUpWith(primary);
+      primary.rows().flush();
+      replica.rows().flush();
       assertThat(filesWith(primary.home(), ANNS)).hasSize(2);
       assertThat(filesWith(replica.home(), ANNS)).hasSize(1);
 
@@ -109,11 +118,15 @@ class BorrowedValuesTest {
     }
   }
 
-  @Test
-  void valuesOutlastTheLogAndComeBackWithABackup() throws Exception {
-    try (var shard = new ThreeCopies(dir, KIND, EAGER_TRIMMING)) {
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND_LOG", "SEARCH"})
+  void valuesOutlastTheLogAndComeBackWithABackup(StoreKind kind) throws Exception {
+    try (var shard = new ThreeCopies(dir, kind, EAGER_TRIMMING)) {
       TestNode primary = shard.primary();
       primary.put("bob", 0, 200);
+      // The log is kept from the older of two backups.
+      primary.store().backup().get();
+      primary.store().backup().get();
       until(() -> primary.store().status().logStartOffset() > 50);
       primary.put("bob", 200, 400);
       assertThat(primary.keysOf("bob")).isEqualTo(keys(0, 400));
@@ -126,10 +139,11 @@ class BorrowedValuesTest {
     }
   }
 
-  @ParameterizedTest(name = "log trimmed: {0}")
-  @ValueSource(booleans = {false, true})
-  void aBadBlockInTheLogAndDataAndBackupsOfOneCopyCostsNoRow(boolean trimmed) throws Exception {
-    try (var shard = new ThreeCopies(dir, KIND, trimmed ? EAGER_TRIMMING : NO_TRIMMING)) {
+  @ParameterizedTest(name = "{0}, log trimmed: {1}")
+  @CsvSource({"KEY_VALUE,false", "KEY_VALUE,true", "APPEND_LOG,false", "APPEND_LOG,true"})
+  void aBadBlockInTheLogAndDataAndBackupsOfOneCopyCostsNoRow(StoreKind kind, boolean trimmed)
+      throws Exception {
+    try (var shard = new ThreeCopies(dir, kind, trimmed ? EAGER_TRIMMING : NO_TRIMMING)) {
       TestNode primary = shard.primary();
       TestNode hurt = shard.followers().get(0);
       primary.put("bob", 0, 60);
@@ -150,6 +164,9 @@ class BorrowedValuesTest {
           .ignoreExceptions()
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(() -> assertThat(keysIn(hurt)).isEqualTo(keys(0, 60)));
+      hurt.awaitServing();
+      shard.erased.add("gone");
+      hurt.purge(Throttle.NONE);
     }
   }
 

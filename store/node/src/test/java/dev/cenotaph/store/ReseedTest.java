@@ -176,9 +176,10 @@ class ReseedTest {
     shard.awaitInSync(3);
   }
 
+  /** A queue borrows no value, so the damage is to the log alone. */
   @Test
   void aFollowerLeavesADamagedSegmentThoughItsShardTakesNoWrite() throws Exception {
-    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, TestNode.NO_TRIMMING);
+    shard = new ThreeCopies(dir, StoreKind.QUEUE, TestNode.NO_TRIMMING);
     TestNode follower = shard.followers().get(0);
     write(4);
     follower.awaitCaughtUpWith(shard.primary());

@@ -9,6 +9,7 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.PackedPut;
+import dev.cenotaph.engines.ReadsInProgress;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.WriteBehind;
 import java.io.Closeable;
@@ -26,9 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +54,7 @@ final class SegmentFolder implements Closeable {
   private WriteBehind.@Nullable Tail tail;
   private final Lock writer = new ReentrantLock();
 
-  /** A purge puts a new lock here and waits on the old, so that no reader waits for a slow one. */
-  private volatile ReadWriteLock readers = new ReentrantReadWriteLock();
+  private final ReadsInProgress reads = new ReadsInProgress();
 
   /** Segments that a purge has taken out of the view, and whose files are still there. */
   private final List<Segment> replaced = new ArrayList<>();
@@ -150,23 +148,17 @@ final class SegmentFolder implements Closeable {
 
   /** Runs work that appends or removes, while no purge swaps a segment. */
   <T> T writing(Io.Call<T> work) throws IOException {
-    return holding(writer, work);
+    writer.lock();
+    try {
+      return work.call();
+    } finally {
+      writer.unlock();
+    }
   }
 
   /** Runs work that reads, while no purge closes a segment. */
   <T> T reading(Io.Call<T> work) throws IOException {
-    while (true) {
-      ReadWriteLock present = readers;
-      if (present.readLock().tryLock()) {
-        try {
-          if (present == readers) {
-            return work.call();
-          }
-        } finally {
-          present.readLock().unlock();
-        }
-      }
-    }
+    return reads.reading(work);
   }
 
   /**
@@ -212,9 +204,7 @@ final class SegmentFolder implements Closeable {
       save(view);
     }
     // Readers that start from now on have the new view.
-    ReadWriteLock earlierReaders = readers;
-    readers = new ReentrantReadWriteLock();
-    holding(earlierReaders.writeLock(), () -> true);
+    reads.awaitEarlier();
     // This takes seconds, for which a flush must not wait.
     for (Segment segment : old) {
       segment.discard();
@@ -243,7 +233,7 @@ final class SegmentFolder implements Closeable {
         segment.linkInto(copy);
       }
     }
-    borrowed.snapshot(copy);
+    borrowed.snapshot(copy, () -> {});
     Manifest.write(copy, states);
   }
 
@@ -267,15 +257,6 @@ final class SegmentFolder implements Closeable {
           }
           return view;
         });
-  }
-
-  private static <T> T holding(Lock lock, Io.Call<T> work) throws IOException {
-    lock.lock();
-    try {
-      return work.call();
-    } finally {
-      lock.unlock();
-    }
   }
 
   /** A later sync would succeed without the lost pages, and a manifest would then cover them. */

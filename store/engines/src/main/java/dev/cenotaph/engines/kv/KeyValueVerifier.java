@@ -2,12 +2,13 @@ package dev.cenotaph.engines.kv;
 
 import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.Target;
+import java.io.IOException;
 import java.util.List;
 import org.rocksdb.RocksDBException;
 
 /** Counts the rows themselves, in a view of the table that is its own. */
 record KeyValueVerifier(Table rows) {
-  long[] count(List<Target> targets, WorkBudget budget) throws RocksDBException {
+  long[] count(List<Target> targets, WorkBudget budget) throws RocksDBException, IOException {
     return rows.read(/* oneSubject= */ true, budget, stored -> count(stored, targets, budget));
   }
 

@@ -8,7 +8,7 @@ import org.rocksdb.Status;
 /** Steps through a table's entries as they were when it was made. */
 public final class Scanner implements AutoCloseable {
   private final RocksIterator entries;
-  private final byte[] head = new byte[Long.BYTES];
+  private final byte[] head = new byte[2 * Long.BYTES];
   private byte[] prefix = {};
   private byte[] key = {};
   private boolean mayGiveUp;
@@ -65,6 +65,12 @@ public final class Scanner implements AutoCloseable {
   public long leadingLong() {
     entries.value(head);
     return ByteBuffer.wrap(head).getLong();
+  }
+
+  /** The eight bytes after those. */
+  long secondLong() {
+    entries.value(head);
+    return ByteBuffer.wrap(head).getLong(Long.BYTES);
   }
 
   /** Takes in what has been written since. A seek must follow. */

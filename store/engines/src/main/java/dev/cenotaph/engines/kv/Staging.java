@@ -83,6 +83,17 @@ final class Staging {
     }
   }
 
+  static boolean shareABin(byte[] key, byte[] other) {
+    return (RowKeys.hash(key) ^ RowKeys.hash(other)) >>> (Long.SIZE - BIN_BITS) == 0;
+  }
+
+  /** Runs work while no change in this key's bin can reach the table. */
+  <T> T whileHeldBack(byte[] key, Rocks.Work<T> work) throws RocksDBException, IOException {
+    synchronized (binOf(RowKeys.hash(key)).writing) {
+      return work.run();
+    }
+  }
+
   /** Writes out every change that was added before the call. Others may run between bins. */
   void releaseAll() throws RocksDBException {
     EncodedBatch batch = table.newEncodedBatch();

@@ -3,6 +3,8 @@ package dev.cenotaph.engines.kv;
 import static java.lang.Integer.MAX_VALUE;
 
 import dev.cenotaph.engines.WorkBudget;
+import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -29,6 +31,11 @@ public final class Table {
 
   public byte @Nullable [] get(byte[] key) throws RocksDBException {
     return db.get(handle, key);
+  }
+
+  /** The value of each key, or null for one that has none. */
+  List<byte[]> getAll(List<byte[]> keys) throws RocksDBException {
+    return db.multiGetAsList(Collections.nCopies(keys.size(), handle), keys);
   }
 
   EncodedBatch newEncodedBatch() {
@@ -83,11 +90,12 @@ public final class Table {
 
   /** A read that changes nothing, and so can be begun again. */
   interface Reading<T> {
-    T from(Scanner entries) throws RocksDBException;
+    T from(Scanner entries) throws RocksDBException, IOException;
   }
 
   /** RocksDB passes deleted entries unpaid, so a read that meets many ends its step first. */
-  <T> T read(boolean oneSubject, WorkBudget budget, Reading<T> reading) throws RocksDBException {
+  <T> T read(boolean oneSubject, WorkBudget budget, Reading<T> reading)
+      throws RocksDBException, IOException {
     ReadOptions bounded = oneSubject ? tuning.boundedOneSubject : tuning.boundedWholeTable;
     try (Scanner entries = new Scanner(db.newIterator(handle, bounded))) {
       return reading.from(entries);
