@@ -330,8 +330,9 @@ class PostgreSQL(SqlDatabase):
         " THEN extract(epoch FROM pg_postmaster_start_time())::text END, 0"
     )
     # A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue.
+    # Its seed keeps it apart from an app's own lock on the same id.
     SHARE: ClassVar[str] = f"""
-        WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 0))),
+        WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 6207))),
         held AS (SELECT generation FROM cenotaph_guard
             WHERE subject = ? AND EXISTS (TABLE turn) FOR SHARE),
         made AS (INSERT INTO cenotaph_guard SELECT ?, 1 FROM turn WHERE NOT EXISTS (TABLE held)
@@ -345,7 +346,7 @@ class PostgreSQL(SqlDatabase):
         return _standing(tx.fetchall()[0])
 
     def stop_sharing(self, tx: Cursor, subject: str) -> None:
-        self.run(tx, "SELECT pg_advisory_xact_lock(hashtextextended(?, 0))", subject)
+        self.run(tx, "SELECT pg_advisory_xact_lock(hashtextextended(?, 6207))", subject)
 
     def unread_tables(self, tx: Cursor, statements: Sequence[str]) -> list[Table]:
         return self._tables(tx)

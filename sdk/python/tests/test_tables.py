@@ -111,6 +111,25 @@ def test_no_erasure_completes_beside_an_unlisted_table(
         assert cluster.authority.wait(erasure).state == "complete"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A known issue")
+def test_a_withdrawn_confirmation_dates_no_answer(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, port = unique("shop"), ports()
+    shop = Shop(cluster.app.gate(name), cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with serving(shop.application(), port), joined(cluster, name, port):
+        cluster.run("store", "pause", "jobs")
+        try:
+            erasure = cluster.authority.erase(unique("ann")).id
+            soon(lambda: cluster.authority.erasure(erasure).pending_stores == ["jobs"])
+            execute(shop, "CREATE TABLE letters (sent_to TEXT)")
+            soon(lambda: name in cluster.authority.erasure(erasure).pending_stores)
+        finally:
+            cluster.run("store", "resume", "jobs")
+        soon(lambda: cluster.authority.erasure(erasure).pending_stores == [name])
+        assert cluster.authority.erasure(erasure).details["first_answered_at"] is None
+
+
 @EVERY_KIND
 def test_only_the_tables_of_migration_tools_need_no_listing(
     kind: type[SqlDatabase], new_database: NewDatabase

@@ -72,8 +72,9 @@ const TRUST = `(SELECT generation FROM cenotaph_guard WHERE subject = '${EPOCH}'
     THEN extract(epoch FROM pg_postmaster_start_time())::text END AS server`;
 
 // A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue.
+// Its seed keeps it apart from an app's own lock on the same id.
 const SHARE = `
-  WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended($1, 0))),
+  WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended($1, 6207))),
   held AS (SELECT generation FROM cenotaph_guard
     WHERE subject = $1 AND EXISTS (TABLE turn) FOR SHARE),
   made AS (INSERT INTO cenotaph_guard SELECT $1, 1 FROM turn WHERE NOT EXISTS (TABLE held)
@@ -160,7 +161,7 @@ export class PostgreSQL<Tx extends PostgresClient> implements Database<Tx> {
 
   /** Makes later writers wait behind this transaction. */
   async stopSharing(tx: Tx, subject: string): Promise<void> {
-    await tx.query("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", [subject]);
+    await tx.query("SELECT pg_advisory_xact_lock(hashtextextended($1, 6207))", [subject]);
   }
 
   async setGuard(tx: Tx, subject: string, generation: number): Promise<void> {

@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { Cluster, Gate, handler, Held, Problem, Refused, Unavailable } from "cenotaph";
+import type pg from "pg";
 import { command, openShop, ports, serving, soon, startCluster, startPostgres } from "./rig.js";
 
 const postgres = await startPostgres();
@@ -296,6 +297,46 @@ test("a count fails while a table is neither read nor listed", async (t) => {
   assert.ok(await (await counted("Letters", "archive.*")).service.answerCount(["7"]));
 });
 
+test("kept rows have dates, and go only when a hub says so", async (t) => {
+  await postgres.pool.query(`CREATE TABLE ledger AS SELECT 'dated' AS customer, due::timestamptz
+    FROM unnest(ARRAY['2020-01-01Z', '2090-01-01Z']) AS due`);
+  t.after(() => postgres.pool.query("DROP TABLE ledger"));
+  const of = async (tx: pg.PoolClient, what: string, subject: string) =>
+    (await tx.query(`SELECT ${what} AS it FROM ledger WHERE customer = $1`, [subject])).rows[0].it;
+  const deleteDue = "DELETE FROM ledger WHERE customer = $1 AND due <= now()";
+  const { listener } = await openShop(new Gate("shop", [], "any"), postgres.pool, {
+    kept: [
+      {
+        table: "ledger",
+        why: "Tax law",
+        count: (tx, subject) => of(tx, "count(*)::int", subject),
+        dates: (tx, subject) => of(tx, "ARRAY[min(due), max(due)]", subject),
+        deleteDue: async (tx, subject) => (await tx.query(deleteDue, [subject])).rowCount!,
+      },
+    ],
+  });
+  const port = ports();
+  const call = async (path: string, body: object) => {
+    const headers = { Authorization: `Bearer ${readFileSync(cluster.tokenFile, "utf8")}` };
+    const options = { method: "POST", headers, body: JSON.stringify(body) };
+    return Object(
+      await (await fetch(`http://127.0.0.1:${port}/cenotaph/v1/${path}`, options)).json(),
+    );
+  };
+  await serving(listener, port, async () => {
+    for (const [expire, first] of [
+      [false, "2020"],
+      [true, "2090"],
+    ]) {
+      const targets = [{ subject: "dated", generation: 2, expire }];
+      await call("erase", { expect: "", mark: "", progress: "", limit: 9, targets });
+      const [kept] = (await call("count", { subjects: ["dated"] })).results[0].retained;
+      assert.equal(kept.first_due, `${first}-01-01T00:00:00.000Z`);
+      assert.equal(kept.until, "2090-01-01T00:00:00.000Z");
+    }
+  });
+});
+
 test("kept rows are declared, and never pass for a reopened subject's", async (t) => {
   await postgres.pool.query("CREATE TABLE ledger AS SELECT 'taxed' AS customer");
   t.after(() => postgres.pool.query("DROP TABLE ledger"));
@@ -387,6 +428,19 @@ test("a service's customer is exported, erased, restored and reopened", async ()
     await authority.reopen("ann");
     await write("ann", 3);
     assert.deepEqual([await shown("ann"), await shown("bo")], [2, 2]);
+
+    await command("store", "fence", "shop", "local", "--dir", cluster.dir);
+    await soon(async () => shop.service.fence === "local");
+    await authority.erase("cy");
+    await cluster.without(["hub-0", "hub-1"], async () => {
+      await Promise.all([write("ann", 3), write("bo", 1), write("bo", 1)]);
+      assert.deepEqual([await shown("ann"), await shown("bo"), await shown("cy")], [4, 6, null]);
+      await assert.rejects(write("cy", 1), refused("erased"));
+      await assert.rejects(write("ann", 1), refused("stale_generation"));
+    });
+    await soon(async () =>
+      /write_refused/.test(await command("audit", "cy", "--dir", cluster.dir)),
+    );
 
     await command(
       "store",

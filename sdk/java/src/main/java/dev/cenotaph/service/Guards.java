@@ -18,10 +18,13 @@ final class Guards {
   private static final String ONE = "SELECT generation FROM cenotaph_guard WHERE subject = ?";
   private static final String THE_EPOCH = "(" + ONE.replace("?", "'" + EPOCH + "'") + ")";
 
-  /** A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue. */
+  /**
+   * A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue. Its
+   * seed keeps it apart from an app's own lock on the same id.
+   */
   private static final String SHARE_IN_POSTGRESQL =
       """
-      WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 0))),
+      WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 6207))),
       held AS (SELECT generation FROM cenotaph_guard
         WHERE subject = ? AND EXISTS (TABLE turn) FOR SHARE),
       made AS (INSERT INTO cenotaph_guard SELECT ?, 1 FROM turn WHERE NOT EXISTS (TABLE held)
@@ -103,7 +106,7 @@ final class Guards {
   long seize(Connection tx, String subject) throws SQLException {
     if (dialect == Dialect.POSTGRESQL) {
       Database.query(
-          tx, row -> true, "SELECT pg_advisory_xact_lock(hashtextextended(?, 0))", subject);
+          tx, row -> true, "SELECT pg_advisory_xact_lock(hashtextextended(?, 6207))", subject);
     }
     return lock(tx, subject);
   }

@@ -31,7 +31,8 @@ public final class Fence {
   private final DataSource source;
   private final JdbcTemplate jdbc;
 
-  Fence(Service service, DataSource source) {
+  /** The source must be the one that the service and the transaction manager have. */
+  public Fence(Service service, DataSource source) {
     this.service = service;
     this.source = source;
     jdbc = new JdbcTemplate(source);

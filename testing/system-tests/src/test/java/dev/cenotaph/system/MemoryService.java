@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +38,8 @@ final class MemoryService {
   final AtomicLong calls = new AtomicLong();
   final AtomicInteger largestBatch = new AtomicInteger();
   volatile Tampering tampering = (path, honest) -> honest.get();
+
+  volatile boolean offersLocalFence;
 
   private final ReadWriteLock running = new ReentrantReadWriteLock(true);
   private final Striped<Lock> guardLocks = Striped.lazyWeakLock(4096);
@@ -130,7 +133,17 @@ final class MemoryService {
   }
 
   private synchronized Reply state() {
-    return Reply.of(Map.of("protocol", 1, "level", "fenced", "mark", mark, "progress", progress));
+    Map<String, Object> state =
+        new TreeMap<>(Map.of("protocol", 1, "level", "fenced", "mark", mark, "progress", progress));
+    if (offersLocalFence) {
+      state.put("local", local());
+    }
+    return Reply.of(state);
+  }
+
+  /** The numbers of its local fence. */
+  Map<String, Long> local() {
+    return Map.of("epoch", guard(" epoch"), "guarded", guard(" guarded"));
   }
 
   private synchronized Reply erase(JsonNode call) {
@@ -139,6 +152,7 @@ final class MemoryService {
     }
     mark = call.get("mark").asText();
     progress = call.get("progress").asText();
+    call.path("local").forEachEntry((name, number) -> guards.put(" " + name, number.asLong()));
     largestBatch.accumulateAndGet(call.get("targets").size(), Math::max);
     List<Object> results = new ArrayList<>();
     for (JsonNode target : call.get("targets")) {

@@ -50,12 +50,22 @@ class ReleasedUpgradeCheck extends MixedBuilds {
                       .map(JsonNode::asText)
                       .containsExactly("ledger-4"));
       roll("ledger-4", Build.THIS, writer);
+      crm.offersLocalFence = true;
+      Map<String, String> local = Map.of("fence", "local");
+      assertThat(cluster.operate("POST", "/v1/stores/crm/fence", local).expect(409).body())
+          .contains("feature level");
       assertThat(upgrade(0, "--wait")).contains("is now " + Levels.NEWEST);
+      cluster.operate("POST", "/v1/stores/crm/fence", local).expect(200);
+      soon()
+          .until(
+              () -> cluster.look("/v1/stores").json().findValuesAsText("fence").contains("local"));
+      assertThat(crm.guard(cluster.erasure(first).get("subject").asText())).isEqualTo(2);
       roll("authority-0", Build.THIS, writer);
       roll("ledger-2", Build.THIS, writer);
 
       writer.checkAllAreStored();
       assertThat(cluster.awaitComplete(first).get("first_completed_at")).isEqualTo(firstCompleted);
+      assertThat(cluster.erasure(first).get("first_answered_at")).isEqualTo(firstCompleted);
       assertThat(cluster.look(TestCluster.path("waits-1")).text("erased")).isEqualTo("false");
       assertThat(cluster.look("/v1/batches").items()).hasSize(1);
       assertThat(crm.rows("held")).hasSize(1);

@@ -1,0 +1,98 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.protocol.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The hubs' and the authority's side of a local fence. The libraries' tests have the other. */
+class LocalFenceTest {
+  private static final MemoryService.Tampering HONEST = (path, honest) -> honest.get();
+  private static final MemoryService.Tampering DOWN =
+      (path, honest) -> new MemoryService.Reply(500, "");
+
+  @Test
+  void nothingCallsAnErasureAcknowledgedBeforeItsGuardIsSet(@TempDir Path dir) throws Exception {
+    try (Receiver receiver = new Receiver();
+        ServiceStage stage = new ServiceStage(dir, 1, "webhook", "add", "test", receiver.url())) {
+      TestCluster cluster = stage.cluster;
+      cluster.erase("early");
+      MemoryService pay = stage.join("pay");
+      turnLocal(stage, pay);
+      assertThat(pay.guard("early")).isEqualTo(2);
+      receiver.awaitAccepted("erasure.acknowledged", "early");
+
+      pay.tampering = DOWN;
+      assertThat(askOnce(cluster, "ann").expect(503).body()).contains("pay");
+      cluster.look("/v1/audit/checkpoint").expect(200);
+      assertThat(receiver.of("erasure.acknowledged", "ann")).isEmpty();
+
+      Instant back = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+      pay.tampering = HONEST;
+      receiver.awaitAccepted("erasure.acknowledged", "ann");
+      assertThat(pay.guard("ann")).isEqualTo(2);
+      String id = cluster.erase("ann");
+      cluster.awaitComplete(id);
+      String at = cluster.look("/v1/erasures/" + id + "/certificate").text("acknowledged_at");
+      assertThat(Instant.parse(at)).isAfterOrEqualTo(back);
+
+      pay.tampering = DOWN;
+      stage.command(0, "store", "retire", "pay", "--reason", "It is gone", "--yes");
+      cluster.erase("bo");
+    }
+  }
+
+  @Test
+  void aHubVouchesOnlyForADatabaseWithEveryFence(@TempDir Path dir) throws Exception {
+    try (ServiceStage stage = new ServiceStage(dir, 1)) {
+      MemoryService pay = stage.join("pay");
+      turnLocal(stage, pay);
+      stage.cluster.erase("ann");
+      Map<String, Long> before = pay.local();
+      soon().until(() -> vouch(stage, before).get("vouched").asBoolean());
+      assertThat(vouch(stage, with(before, "epoch", 4)).get("vouched").asBoolean()).isFalse();
+      Map<String, Long> foreign = with(before, "guarded", before.get("guarded") ^ 1);
+      assertThat(vouch(stage, foreign).get("vouched").asBoolean()).isFalse();
+
+      // A guard for this one may be set, and then lost, while its report is on its way.
+      pay.tampering = DOWN;
+      askOnce(stage.cluster, "bo").expect(503);
+      assertThat(vouch(stage, before).get("vouched").asBoolean()).isFalse();
+      assertThat(vouch(stage, with(before, "needs", 1)).get("vouched").asBoolean()).isTrue();
+    }
+  }
+
+  private static TestCluster.Answer askOnce(TestCluster cluster, String subject) {
+    String body = "{\"subject\": \"" + subject + "\"}";
+    return cluster.send("authority-0", cluster.tokens.operator(), "POST", "/v1/erasures", body);
+  }
+
+  private static void turnLocal(ServiceStage stage, MemoryService service) throws IOException {
+    service.offersLocalFence = true;
+    stage.command(0, "store", "fence", "pay", "local", "--wait");
+  }
+
+  private static Map<String, Long> with(Map<String, Long> numbers, String name, long value) {
+    Map<String, Long> changed = new TreeMap<>(numbers);
+    changed.put(name, value);
+    return changed;
+  }
+
+  private static JsonNode vouch(ServiceStage stage, Map<String, Long> numbers) {
+    String body = Json.MAPPER.valueToTree(numbers).toString();
+    TestCluster cluster = stage.cluster;
+    return cluster
+        .send("hub-0", cluster.tokens.writer(), "POST", "/v1/stores/pay/vouch", body)
+        .expect(200)
+        .json();
+  }
+}
