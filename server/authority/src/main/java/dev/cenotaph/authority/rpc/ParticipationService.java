@@ -80,19 +80,17 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
 
   @Override
   public void reportGuards(GuardReport report, StreamObserver<RecordReply> reply) {
-    var unused = Callers.require(Role.NODE);
-    report.getStoresList().forEach(store -> requireGuest(store.getName() + "-0"));
-    Replies.send(
-        node.participants().report(report).thenApply(done -> RecordReply.getDefaultInstance()),
-        reply);
-  }
-
-  private void requireGuest(String speaker) {
-    if (!hosts(Callers.require(Role.NODE), speaker)) {
+    Grant caller = Callers.require(Role.NODE);
+    if (report.getStoresCount() == 0
+        || !report.getStoresList().stream()
+            .allMatch(store -> hosts(caller, store.getName() + "-0"))) {
       throw Status.PERMISSION_DENIED
           .withDescription("Only a hub speaks for a store that the hubs serve")
           .asRuntimeException();
     }
+    Replies.send(
+        node.participants().report(report).thenApply(done -> RecordReply.getDefaultInstance()),
+        reply);
   }
 
   private void requireSpeaker(Receipt receipt) {
