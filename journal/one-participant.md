@@ -86,14 +86,27 @@ Of the last 283 threads, 143 were RocksDB's, one for each database's trash. Thos
 
 With 400 empty shards on 6 nodes the store had 756 threads and took 0.65 idle cores, a minute after its start. Each member took 0.1 core, where it had taken 1.2.
 
+## Under load, on a quiet machine
+
+One run of `testing/bench/many-shards` had 32 cores, of which the host took about 2, and one disk for all nine processes. It broke no promise, and **missed the goals for writes by far**.
+
+| 400 shards, 20,000 writes a second | Goal | Seen |
+|---|--:|--:|
+| Write p99 before the kill | 25 ms | 2.5 to 4 s |
+| Longest wait after a node was killed | 1 s | 22.7 s |
+| Takeovers | 67, and as many when the node returns | 189 |
+
+The cause was not traced. That rate needs about 60,000 syncs a second, and the disk does about 15,000. Each write also takes rounds of its own at the authority, which are hedged and repeated when they are slow.
+
 ## Wrong guesses
 
 - Sharing threads and connections was expected to halve the idle cost, and took off a sixth. The cost was in the number of timers and heartbeats.
 - The copy that fetched kept its turn for as long as it kept asking. One whose stream had broken thus stopped all the others, which the first test of it showed.
 - Two fifths of the start's syncs had nothing to do with the copies' data. The orders list the store's disks, so each copy's start made every other copy save its own file of them again.
+- A share of a channel cancelled a call that was made after it had closed, and gRPC then throws when the caller sends. An agent that opened its store again thus halted. I had tried the change only on store nodes, and the agents' tests found it.
 
 ## Not done
 
-- **Each copy has its own write log.** With 400 shards, 20,000 writes a second share almost no frames, so they need about 60,000 syncs a second. One log for a node is the remedy, and the goal for the p99 needs it.
+- **Each copy has its own write log.** With 400 shards, 20,000 writes a second share almost no frames, so they need about 60,000 syncs a second. One log for a node is the remedy, and the goal for the p99 needs it. Measure after that whether a node also needs one round for all its copies.
 - Each copy's saga reads every fence to find its own, and each has its own block cache, memtables and feed windows. Only the gates' memory is bounded for the node.
 - The orders name at most 256 of a store's disks, so a recovery from the store nodes alone learns of only some of 1,200.
