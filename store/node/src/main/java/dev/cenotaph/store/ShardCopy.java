@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
@@ -357,7 +358,8 @@ public final class ShardCopy implements Store, Closeable {
 
   /** Whether it is on a crowded node, serves, and has had no write since the last call. */
   private boolean mayRest() {
-    if (!role.incarnation().fencing().crowded()) {
+    // A split's steps are prompted from here, and its writes wait for them.
+    if (!role.incarnation().fencing().crowded() || portion().split() != SplitPhase.NOT_SPLITTING) {
       return false;
     }
     StoreStatus status = role.status();
