@@ -127,7 +127,7 @@ class Lake:
     def erase(self, subject=None):
         subject = subject or self.random.choice(self.live())
         body = {"subject": subject, "expected_generation": self.generations[subject]}
-        self.cluster.ask("POST", "/v1/erasures", body)
+        self.last_erasure = self.cluster.ask("POST", "/v1/erasures", body)["id"]
         self.generations[subject] += 1
         return subject
 
@@ -211,6 +211,7 @@ class LakeOperator(Operator):
         shutil.copytree(lake.server.data, backup)
         lake.server.start()
         subject = lake.erase()
+        erasure = lake.last_erasure
         lake.settle()
         lake.server.stop()
         shutil.rmtree(lake.server.data)
@@ -218,10 +219,7 @@ class LakeOperator(Operator):
         lake.server.start()
         eventually(
             "the restored rows are recorded as a lapse",
-            lambda: any(
-                erasure["subject"] == subject and erasure["stores"][LAKE]["lapses"]
-                for erasure in self.cluster.listed("/v1/erasures")
-            ),
+            lambda: self.cluster.ask("GET", f"/v1/erasures/{erasure}")["stores"][LAKE]["lapses"],
         )
         eventually(
             "the restored rows go with no order",
@@ -243,7 +241,7 @@ class LakeOperator(Operator):
     def hold(self):
         subject = self.random.choice([s for s in self.lake.live() if self.lake.generations[s] == 1])
         hold = self.cluster.ask("POST", "/v1/holds", {"subject": subject, "reason": "A case"})
-        self.cluster.erase(subject)
+        require(not self.cluster.attempt("erase", subject, "--yes"), "A held subject was erased")
         self.lake.erase(self.random.choice([s for s in self.lake.live() if s != subject]))
         self.lake.settle()
         self.cluster.do("hold", "lift", hold["id"])

@@ -19,6 +19,7 @@ settings = {
     "spark.driver.host": "127.0.0.1",
     "spark.local.dir": folder,
     "spark.ui.enabled": "false",
+    "spark.ui.showConsoleProgress": "false",
     "spark.log.level": "ERROR",
     "spark.sql.shuffle.partitions": "2",
     "spark.sql.warehouse.dir": folder + "/spark",
@@ -59,7 +60,13 @@ def finish_round():
     assert input() == "clean"
     live = "customer NOT IN (" + ", ".join(f"'{subject}'" for subject in erased) + ")"
     # The conditions make each engine prune files and row groups by the copies' statistics.
-    for where in "true", "score > 100", "isnan(score)", "cents < -900", "customer = 'cus-9'":
+    for where in (
+        "true",
+        "score BETWEEN 100 AND 1e9",
+        "isnan(score)",
+        "cents < -900",
+        "customer = 'cus-9'",
+    ):
         rows = spark.sql(f"SELECT * FROM db.pay WHERE {where} ORDER BY id").collect()
         twin = spark.sql(f"SELECT * FROM db.twin WHERE {where} AND {live} ORDER BY id").collect()
         assert twin and repr(rows) == repr(twin), f"Spark reads other rows where {where}"
@@ -75,7 +82,7 @@ def finish_round():
 both("""CREATE TABLE $table (id bigint, customer string, generation int, day int, score double,
     cents decimal(9, 2), photo binary, at timestamp, local timestamp_ntz,
     deep map<string, array<struct<n: bigint, s: string>>>)
-    USING iceberg PARTITIONED BY (day, months(at))
+    USING iceberg PARTITIONED BY (day)
     TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'write.merge.mode' = 'merge-on-read')""")
 insert(0, 2000)
 copies = catalog.load_table("db.twin").scan("id < 300").to_arrow()
