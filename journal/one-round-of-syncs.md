@@ -28,10 +28,20 @@ These are the means in ms for the typical batch (45th to 55th percentile), and t
 In the last two columns, which had four syncs at once, the slowest 1% are seconds in which the machine had no core to spare.
 With syncs that each took 30 to 90 ms, whatever else ran, the last column's ratio was 1.45.
 
+**The product has neither four syncs at once nor the last column**, for the reasons below. With two at once a usual slow second had a p99 of about 135 ms, or **2.1 times** the longest sync, which misses the goal.
+With none aside, and only the waiting frames sharing a sync, it was 255. Each of those is one spell of 10 s, since the machine was overloaded in the other.
+
 So the five were two at the member, which waited for its own last sync too, nearly three at the primary, and half a sync in the client.
 **The mark, which we had blamed, was a third of it.**
 
 With a quick disk the typical write took 10.0 ms before and 8.9 after. The beat is 4.3 of those, the burst and barrier 1.3, the copies' syncs 1.0, and the mark 1.9 before and 0.8 after.
+
+On a quiet 32-vCPU machine, the first change alone ran a shortened `main.json` at 200,000 writes a second on the real disk, once beside its base. The p50 went from 34.5 to 20.3 ms, and the p99 from 546 to 226.
+The base had the longer slow spells, and the small program below ran beside it, so that overstates the gain. In slow seconds the p99 was about 3 to 5 times the longest sync, against 4 to 9.
+With folders in memory the p50 was 11.4 ms against 11.8, on a busier host.
+
+A run with four syncs at once, growing segments and the client's change had a p50 of 22 ms and a p99 of 176, and was no better in its slow seconds. It also had other changes to the disk's use.
+**So the gain of syncs aside is shown only on the stand-in.** The product as it is has no quiet run of its own.
 
 ## The mark
 
@@ -86,7 +96,7 @@ With a quick disk the loop syncs as before, which wakes no other thread. That br
 | Four | 159 | 116 |
 | Four, with each frame padded to a page | 114 | 86 |
 
-A sync seems to wait for the last page, which the one before is still writing. So the product runs two, which costs nothing there and saves half a sync on a disk that serves many.
+A sync seems to wait for the last page, which the one before is still writing. So the product runs two, which costs nothing there and saves half a sync on a disk that serves many. What should gain on any disk is that the mark no longer waits for the sync before.
 
 ## The client
 
@@ -97,3 +107,13 @@ After four unanswered batches a client waits up to eight beats, to spare a node 
 
 - **A commit by both followers without the primary.** `takeover.pml` shows that a takeover would then need another rule. It helps only if the primary's disk alone is slow, and such a primary hands over.
 - **Padding frames to a page.** It costs 2 KB a sync, and bytes are what make this disk slow.
+- **Asking the third member after 10 ms, and not 40.** One member's slow disk would then fit within the gate. But the members' network threads are the longest queue when cores are short, and it would add to that.
+
+## What stands in the way
+
+- **The floor.** With no disk and eleven idle cores, the p50 is 11 ms and a quiet second's p99 is 20 to 25. The beat alone is 4 ms of the first and 8 of the second, and a shorter one doubles the clients' messages.
+  The patch has switches for the beat, the wait for a burst and the gap between barriers. Their one trial lost up to 15 cores to its host, and ranks nothing.
+- **Short of cores, the two barriers are two thirds of a write.** In that trial the typical batch spent 22 ms on the first and 16 on the mark, of 51 in the node. One barrier for all of a node's shards would cut the members' messages.
+- **An upload holds up the writes behind it**, by reading and not by measurement. Its value leaves for the followers only once it has an offset. The primary syncs its folder, and a follower takes the whole value, reads it again, and syncs it, its folder and its log.
+  The value should go to the followers' staging folders before the gate, where purges already reach, so that its frame only names it.
+- **The second in which a huge subject is erased** has about twice the usual p99, even with no disk. It has not been traced.
