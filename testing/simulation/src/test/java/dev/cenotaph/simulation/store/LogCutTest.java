@@ -15,6 +15,7 @@ import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogFolder;
+import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.LogSizes;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
@@ -101,6 +102,35 @@ class LogCutTest {
       assertThat(left.tailDamage()).isNull();
       assertThat(left.durableOffset()).isBetween(4L, 8L);
     }
+  }
+
+  /** The frames fill several segments. */
+  @Test
+  void norAreThoseOfSlowSyncsThatOverlapAndNoneThatWasSyncedIsLost() throws IOException {
+    fill();
+    Duration slow = Duration.ofMillis(40);
+    disk.delaySyncs(loop, () -> loop.block(slow));
+    loop.execute(() -> log.append(List.of(new Frame(4, 5, 0, RECORD))));
+    world.pass(Duration.ofMillis(100));
+    disk.delaySyncs(loop, () -> {});
+    disk.syncAsideOn(sync -> loop.schedule(slow, sync));
+
+    long mostUnsynced = 0;
+    for (long after = 5; after < 300; after++) {
+      Frame frame = new Frame(after, after + 1, 0, RECORD);
+      loop.execute(() -> log.append(List.of(frame), () -> {}));
+      world.pass(Duration.ofMillis(1));
+      mostUnsynced = Math.max(mostUnsynced, log.writtenOffset() - log.durableOffset());
+      var left = new WriteLog(folderOn(disk.afterCrash(world)));
+      assertThat(left.tailDamage()).isNull();
+      assertThat(left.durableOffset()).isBetween(log.durableOffset(), log.writtenOffset());
+      try (LogReader whole = left.readAfter(0)) {
+        while (whole.offset() < left.durableOffset()) {
+          assertThat(whole.read()).isNotEmpty();
+        }
+      }
+    }
+    assertThat(mostUnsynced).isGreaterThan(10);
   }
 
   private void fill() throws IOException {
