@@ -38,6 +38,8 @@ public final class HubBench {
   }
 
   /**
+   * What to run.
+   *
    * @param delayMs what each call to a service takes
    * @param history the erasures that {@link Phase#HISTORY} goes up to
    * @param timeScale shortens every phase, and leaves its rates alone
