@@ -18,6 +18,7 @@ import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -75,6 +76,10 @@ final class ScriptedAuthority implements AuthorityLink {
   List<LogMark> reportedLost = List.of();
 
   long membersVersion;
+
+  /** A newer list that the process has heard of, and that the link takes up when it is told to. */
+  long heardVersion;
+
   boolean holdsReplies;
   boolean auditDown;
   boolean hasRelay;
@@ -149,6 +154,11 @@ final class ScriptedAuthority implements AuthorityLink {
   @Override
   public long membersVersion() {
     return membersVersion;
+  }
+
+  @Override
+  public void follow(MemberList heard) {
+    membersVersion = Math.max(membersVersion, heardVersion);
   }
 
   @Override

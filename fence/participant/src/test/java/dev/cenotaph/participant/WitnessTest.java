@@ -79,6 +79,16 @@ class WitnessTest {
     assertThat(asked()).hasSize(3).allMatch(call -> shards(call).equals(List.of(0, 6, 7)));
   }
 
+  /** A member answers a node's open call when another comes, so two would chase each other. */
+  @Test
+  void aMemberListThatIsLearntWhileTheCallsAreMadeLeavesOneToEachMember() {
+    authority.heardVersion = 7;
+
+    shared(0);
+
+    assertThat(asked()).hasSize(3);
+  }
+
   @Test
   void belowLevel6EachCopyCallsAndTheLastReleaseWouldFindTheMark() {
     atLevel6 = false;

@@ -157,9 +157,11 @@ public final class Witness {
     silent.forEach(seat -> seat.calledIn = grouping);
     List<List<Seat>> groups =
         together && !silent.isEmpty() ? List.of(silent) : silent.stream().map(List::of).toList();
+    // The first call may learn of new members and regroup, which outdates the rest of these.
+    long madeIn = grouping;
     for (List<Seat> group : groups) {
       for (int member = 0; member < link.members(); member++) {
-        new Call(member, group).ask();
+        new Call(member, group, madeIn).ask();
       }
     }
   }
@@ -214,10 +216,11 @@ public final class Witness {
     private final int member;
     private final List<Seat> copies;
     private final Seat first;
-    private final long madeIn = grouping;
+    private final long madeIn;
     private long calls;
 
-    Call(int member, List<Seat> copies) {
+    Call(int member, List<Seat> copies, long madeIn) {
+      this.madeIn = madeIn;
       this.member = member;
       this.copies = copies;
       first = copies.get(0);
