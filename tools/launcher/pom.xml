@@ -27,6 +27,11 @@
       <version>1.87</version>
     </dependency>
     <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.17.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-core</artifactId>
       <version>${project.version}</version>

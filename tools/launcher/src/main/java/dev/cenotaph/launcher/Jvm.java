@@ -134,6 +134,21 @@ public final class Jvm {
     return command;
   }
 
+  /**
+   * For a helper that does little, up to its main class. It unpacks native code into the folder.
+   */
+  static List<String> smallCommand(Path folder) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("-XX:+PerfDisableSharedMem", "-Djna.tmpdir=" + folder));
+    if (Runtime.version().feature() >= FIRST_JAVA_TO_WARN_OF_UNSAFE) {
+      command.add("--enable-native-access=ALL-UNNAMED");
+    }
+    command.addAll(List.of("-cp", classPath()));
+    return command;
+  }
+
   /** The archive may not be ready yet. A JVM that it does not fit goes without it, silently. */
   public static List<String> classArchive() {
     String archive = System.getProperty(ARCHIVE_PROPERTY);

@@ -124,6 +124,7 @@ public final class LocalCluster {
       for (LocalNode node : nodes()) {
         startup.start(node);
       }
+      startWarden();
       try {
         Set<String> retired = awaitAllReady();
         startup.succeed();
@@ -143,7 +144,14 @@ public final class LocalCluster {
     for (LocalNode node : nodes()) {
       node.start();
     }
+    startWarden();
     await(nodes(), LocalNode::isListening);
+  }
+
+  private void startWarden() throws IOException {
+    if (CoreWarden.isWanted(nodes.size(), Machine.shared().cores())) {
+      CoreWarden.start(layout.dir());
+    }
   }
 
   /**

@@ -142,13 +142,17 @@ public final class LocalNode {
 
   /** The process's id, unless it has ended or the id has since gone to another process. */
   public OptionalLong pid() {
-    Long pid = Longs.tryParse(Io.call(this::readPidFile).strip());
+    return pidIn(folder);
+  }
+
+  static OptionalLong pidIn(NodeFolder folder) {
+    Long pid = Longs.tryParse(Io.call(() -> readPidFile(folder)).strip());
     return pid != null && Proc.runsWith(pid, folder.config().toString())
         ? OptionalLong.of(pid)
         : OptionalLong.empty();
   }
 
-  private String readPidFile() throws IOException {
+  private static String readPidFile(NodeFolder folder) throws IOException {
     try {
       return Files.readString(folder.pidFile());
     } catch (NoSuchFileException e) {
