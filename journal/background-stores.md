@@ -27,6 +27,7 @@ All choices below were made by reasoning, and none was measured.
   No patrol runs during a fault, and turning a topic's time limit off is both a fault and the way that a late record lands. A test on real brokers left that erasure complete. Rows that are found during a fault now withdraw every confirmation.
   No patrol runs in quarantine either, where a new store stayed until it had confirmed every earlier erasure, which may take a week. That was found in a hub's log, and such a store now skips it.
   And a report could replace one with rows before the patrol saw it, which the lake's restore test hit. Such rows now wait for a pass.
+- **A recheck answered from the last report**, which for a lake may be a day old, and the certificate then showed a fresh count of zero. The store refused to recount, but a wrapper around every inspector dropped that method. Running each operator's command against a real broker showed it.
 - **The gate held back reopened subjects** until a new store had confirmed their old erasures. That protects a service, whose first write deletes older rows. Here it would have stopped their jobs for the topic's retention.
 
 ## Not done

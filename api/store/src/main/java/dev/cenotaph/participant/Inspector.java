@@ -37,6 +37,12 @@ public interface Inspector extends Verifier {
     return true;
   }
 
+  /** Kept rows are left out, as in a confirmation. */
+  @Override
+  default long recount(Target target) throws IOException {
+    return inspect(List.of(target)).get(0).getRows();
+  }
+
   /** What erasing the subject now would do. It changes nothing. */
   SubjectPreview preview(String subject) throws IOException;
 

@@ -12,6 +12,7 @@ import dev.cenotaph.kafka.Outcome;
 import dev.cenotaph.launcher.HubFiles;
 import dev.cenotaph.protocol.Json;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -44,6 +45,11 @@ class KafkaOperationsTest extends KafkaFixture {
         .contains("settings are invalid", "trim");
     assertThat(refusal(Map.of("client", Map.of("bootstrap.servers", "no port"), "topics", topics)))
         .contains("cannot connect to Kafka");
+    Map<String, String> login = new HashMap<>(client);
+    login.put("security.protocol", "SASL_PLAINTEXT");
+    login.put("sasl.jaas.config", "Module required password=two words;");
+    assertThat(refusal(Map.of("client", login, "topics", topics)))
+        .contains("sasl.jaas.config is missing or malformed");
     assertThat(stage.add(REFUSED, "keyed", "counted")).contains("no connector for a counted kafka");
     assertThat(HubFiles.first(cluster.layout, "odd")).doesNotExist();
     cluster

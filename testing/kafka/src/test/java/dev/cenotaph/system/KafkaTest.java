@@ -82,6 +82,7 @@ class KafkaTest extends KafkaFixture {
     trim("busy", 3);
     cluster.awaitComplete(id);
     assertThat(stage.raw("busy")).containsExactly("ed");
+    assertThat(stage.command(3, "recheck", "di")).contains("cannot count one subject's rows");
   }
 
   @Test

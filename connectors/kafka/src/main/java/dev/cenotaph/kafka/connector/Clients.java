@@ -118,6 +118,9 @@ record Clients(Map<String, String> given) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof TimeoutException) {
         return new StoreFailure("Kafka did not answer when the hub tried to " + doing, true);
+      } else if (String.valueOf(cause.getMessage()).contains("JAAS")) {
+        // Its parser quotes words, which may be parts of a password.
+        return new StoreFailure("the store's sasl.jaas.config is missing or malformed");
       } else if (cause instanceof ApiException) {
         return new StoreFailure("the hub cannot " + doing + ": " + cause.getMessage());
       }

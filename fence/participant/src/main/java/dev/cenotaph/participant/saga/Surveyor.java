@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.StoreFaultException;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.v1.Finding;
@@ -44,9 +45,20 @@ public final class Surveyor {
    */
   public Verifier verifier() {
     Inspector capable = inspector;
-    return capable == null
-        ? verifier
-        : targets -> capable.inspect(targets).stream().mapToLong(Finding::getRows).toArray();
+    if (capable == null) {
+      return verifier;
+    }
+    return new Verifier() {
+      @Override
+      public long[] count(List<Target> targets) throws IOException {
+        return capable.inspect(targets).stream().mapToLong(Finding::getRows).toArray();
+      }
+
+      @Override
+      public long recount(Target target) throws IOException {
+        return capable.recount(target);
+      }
+    };
   }
 
   /**
