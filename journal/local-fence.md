@@ -52,3 +52,23 @@ MySQL gave no single statement that is always right:
 | **`INSERT IGNORE` unless the process knows that the guard exists, then a locking read** | Chosen. A subject costs two statements until the process has seen its guard, and then one. It remembers 100,000. |
 
 Those three were rejected on paper. In Python and TypeScript the gate's path keeps its exclusive lock, because the manual promised one write at a time.
+
+## Figures
+
+All are from 8 cores of a machine that others kept busy, at a load of 50 to 370. So trust the counts and ratios, and not the times.
+
+**An outage.** `OUTAGE_S=600 examples/mysql/run` killed the authority and both hubs for ten minutes. All 8,253 payments and as many statements passed, and every payment and statement of an erased customer was refused or hidden.
+
+**A service that is down.** One of two services with a local fence was down for 30 minutes, while 9,000 erasures came with `Prefer: respond-async`. Each got 202 and named that store, in 31 ms at the median and 3.0 s at most. None was complete.
+In a sample of 450, the other stores had confirmed after 0.10 s at the median, and 1.6 s at p99. Once the service was back, all were acknowledged in 0.8 s and complete in 5.2 s.
+
+**A busy subject.** In `BusySubjectBench`, sixteen writers of one subject each insert two rows and commit, with syncs on. The three ways take turns for six rounds. The table has medians, and the range of the local fence's share.
+
+| Server | Unfenced writes a second | With the local fence | With an exclusive lock |
+|---|--:|--:|--:|
+| PostgreSQL 15 | 14,600 | 68% (53 to 76) | 5% |
+| MySQL | 5,600 | 67% (61 to 96) | 13% |
+| MariaDB 10.11 | 14,000 | 68% (63 to 80) | 7% |
+
+The goal was 70%, so this misses it by two or three points. An earlier run on busier cores gave 71%, 66% and 60%. The write has three round trips and the fence adds a fourth, so where each costs the same the ceiling is 75%.
+The gap to that was not profiled. A transaction with more work of its own loses less.
