@@ -36,6 +36,9 @@ and its memory is that of one column chunk. The least that any copy must do is t
 | Finding and rewriting | 7.9 MB | 12.4 MB | 16.3 MB |
 | Counting | 94 MB | 233 MB | 213 MB |
 
+On a real hub, with SeaweedFS and a load of about 100, one whole round of 221 MB in 9 million rows took 9.8 s and 24 s of CPU. That is 9 MB a second for the search, the copy, the count and S3 together. The hub peaked at 1.7 GB.
+That cluster had been upgraded from 0.5.0, and both hubs were killed during its previous round. The table's rows then equalled its twin's.
+
 The count uses Parquet's column reader, and the search uses Iceberg's reader. Sharing the faster one would save time, but one bug could then hide rows from both.
 
 ## What the tests found
@@ -47,6 +50,9 @@ The count uses Parquet's column reader, and the search uses Iceberg's reader. Sh
   A restart with the trigger `availableNow` still fails once the stream's first snapshot has gone. It did so on the plain twin too, after Spark's own `expire_snapshots`.
 - **A move of the seal failed an append for good.** It raised the table's sequence number and left `main` alone. So a writer's requirement held, and SeaweedFS's catalog called its stale number a bad request, which no engine retries. The same empty append makes that an ordinary conflict.
   A seal with no parent may repeat the last number, and would disturb nobody. But if a staged write landed first, it would lower the table's number, and Java's clients refuse to load such a table.
+- **An append was lost, and the catalog was at fault.** The check of procedures found 54 rows fewer than in the twin. The metadata files showed that SeaweedFS 4.18 had accepted the append and a hub's rewrite as the same version.
+  With no hub at all, two threads that set properties lost 13 of 198 acknowledged commits, and none of 200 behind a lock. The check now puts that lock in front of the catalog, and still writes during rounds.
+  A hub cannot probe for this, since the probe's own commits could destroy another writer's.
 - **SeaweedFS takes only Iceberg's own layout**, so all of a hub's files are under `data/`, and the list of expired files is Avro.
 - A node's JVM is told of four cores, so the launcher passes the true number.
 

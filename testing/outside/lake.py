@@ -5,12 +5,16 @@ procedure the two must have the same live rows, and once the erasures settle, no
 """
 
 import collections
+import contextlib
+import http.client
+import http.server
 import io
 import itertools
 import json
 import os
 import shutil
 import subprocess
+import threading
 import time
 import urllib.request
 
@@ -40,12 +44,40 @@ PORTS = "s3.port s3.port.iceberg s3.port.grpc master.port master.port.grpc".spli
 PORTS += "filer.port filer.port.grpc volume.port volume.port.grpc".split()
 
 
+class OneAtATime(http.server.BaseHTTPRequestHandler):
+    """SeaweedFS 4.18 can accept two commits that race, and lose one. This puts them in a line."""
+
+    lock = threading.Lock()
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        link = http.client.HTTPConnection("127.0.0.1", self.server.catalog_port, timeout=60)
+        with self.lock, contextlib.closing(link), contextlib.suppress(OSError):
+            link.request(self.command, self.path, body, {"Content-Type": "application/json"})
+            reply = link.getresponse()
+            answer = reply.read()
+            self.send_response(reply.status)
+            self.send_header("Content-Type", "application/json")
+            self.send_header("Content-Length", len(answer))
+            self.end_headers()
+            self.wfile.write(answer)
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
 class Server:
     """SeaweedFS, which is both the S3 server and the catalog."""
 
     def __init__(self, folder, port):
         self.folder, self.port, self.data = folder, port, folder / "weed"
-        self.s3, self.catalog = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
+        front = http.server.ThreadingHTTPServer(("127.0.0.1", port + len(PORTS)), OneAtATime)
+        front.catalog_port = port + 1
+        threading.Thread(target=front.serve_forever, daemon=True).start()
+        self.front = front
+        self.s3, self.catalog = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{front.server_port}"
         self.data.mkdir()
         keys = [{"accessKey": KEY, "secretKey": SECRET}]
         user = {"name": "lake", "actions": ["Admin", "Read", "Write", "List"], "credentials": keys}
@@ -268,7 +300,7 @@ def check(random, folder, port):
     try:
         server.create_bucket()
         topology = {"hubs": 2, "stores": [{"name": STORE, "kind": "key-value"}]}
-        with running(folder, port + len(PORTS), topology) as cluster:
+        with running(folder, port + len(PORTS) + 1, topology) as cluster:
             lake = Lake(cluster, server, random)
             lake.write()
             lake.join()
@@ -287,3 +319,5 @@ def check(random, folder, port):
             eventually("every alert ends", lambda: not cluster.listed("/v1/alerts"))
     finally:
         server.stop()
+        server.front.shutdown()
+        server.front.server_close()
