@@ -36,6 +36,9 @@ and its memory is that of one column chunk. The least that any copy must do is t
 | Finding and rewriting | 7.9 MB | 12.4 MB | 16.3 MB |
 | Counting | 94 MB | 233 MB | 213 MB |
 
+A second run gave 9.7, 15.6 and 18.5 MB. In its profile the search took a tenth of the Java time. Most went to writing values, above all to comparing strings for statistics and dictionaries.
+Copying dictionary ids in place of values would be the next step, and was not tried.
+
 On a real hub, with SeaweedFS and a load of about 100, one whole round of 221 MB in 9 million rows took 9.8 s and 24 s of CPU. That is 9 MB a second for the search, the copy, the count and S3 together. The hub peaked at 1.7 GB.
 That cluster had been upgraded from 0.5.0, and both hubs were killed during its previous round. The table's rows then equalled its twin's.
 
