@@ -276,7 +276,7 @@ class LakeOperator(Operator):
         require(not self.cluster.attempt("erase", subject, "--yes"), "A held subject was erased")
         self.lake.erase(self.random.choice([s for s in self.lake.live() if s != subject]))
         self.lake.settle()
-        self.cluster.do("hold", "lift", hold["id"])
+        self.cluster.do("hold", "lift", hold["id"], "--yes")
         eventually(
             "the held erasure starts",
             lambda: self.cluster.ask("GET", f"/v1/subjects/{subject}")["erased"],
