@@ -137,9 +137,7 @@ record Phases(
       ObjectNode figures = out.putObject("callers_" + callers);
       figures
           .put("writes_per_s", Math.round(writes / secondsOf(watch)))
-          .put(
-              "hub_cpu_us_each",
-              stage.cpu(Stage.HUBS).minus(before).toNanos() / 100 / writes / 10.0);
+          .put("hub_cpu_us_each", stage.cpu(Stage.HUBS).minus(before).toNanos() / 1000.0 / writes);
       put(figures, "write", times);
     }
   }

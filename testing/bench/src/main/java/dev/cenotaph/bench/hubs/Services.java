@@ -80,7 +80,7 @@ final class Services extends Handler.Abstract.NonBlocking {
         request,
         Promise.from(
             body -> {
-              Object answer = Io.call(() -> answer(path, BufferUtil.toArray(body)));
+              Object answer = answer(path, BufferUtil.toArray(body));
               response.setStatus(answer == null ? 409 : 200);
               byte[] json = Io.call(() -> Json.MAPPER.writeValueAsBytes(answer));
               Runnable send = () -> response.write(true, ByteBuffer.wrap(json), done);
@@ -94,13 +94,13 @@ final class Services extends Handler.Abstract.NonBlocking {
     return true;
   }
 
-  private @Nullable Object answer(String path, byte[] body) throws IOException {
+  private @Nullable Object answer(String path, byte[] body) {
     Service service = all.get(Integer.parseInt(path, 1, path.indexOf('/', 1), 10));
     if (path.endsWith("/erase")) {
-      return service.erase(Json.MAPPER.readValue(body, Service.Erase.class));
+      return service.erase(Io.call(() -> Json.MAPPER.readValue(body, Service.Erase.class)));
     }
     if (path.endsWith("/count")) {
-      Service.Subjects asked = Json.MAPPER.readValue(body, Service.Subjects.class);
+      Service.Subjects asked = Io.call(() -> Json.MAPPER.readValue(body, Service.Subjects.class));
       counted.add(asked.subjects().size());
       return service.count(asked);
     }
