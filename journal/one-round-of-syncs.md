@@ -29,12 +29,13 @@ In the last two columns, which had four syncs at once, the slowest 1% are second
 With syncs that each took 30 to 90 ms, whatever else ran, the last column's ratio was 1.45.
 
 **The product has neither four syncs at once nor the last column**, for the reasons below. With two at once a usual slow second had a p99 of about 135 ms, or **2.1 times** the longest sync, which misses the goal.
-With none aside, and only the waiting frames sharing a sync, it was 255. Each of those is one spell of 10 s, since the machine was overloaded in the other.
+With none aside, and only the waiting frames sharing a sync, it was 255. The first figure is from two spells of 10 s and the second from one, since the machine was overloaded in the others.
 
 So the five were two at the member, which waited for its own last sync too, nearly three at the primary, and half a sync in the client.
 **The mark, which we had blamed, was a third of it.**
 
 With a quick disk the typical write took 10.0 ms before and 8.9 after. The beat is 4.3 of those, the burst and barrier 1.3, the copies' syncs 1.0, and the mark 1.9 before and 0.8 after.
+One caller that writes 20 times a second to an otherwise idle shard waits for no beat, and took 5 ms on that busy machine.
 
 On a quiet 32-vCPU machine, the first change alone ran a shortened `main.json` at 200,000 writes a second on the real disk, once beside its base. The p50 went from 34.5 to 20.3 ms, and the p99 from 546 to 226.
 The base had the longer slow spells, and the small program below ran beside it, so that overstates the gain. In slow seconds the p99 was about 3 to 5 times the longest sync, against 4 to 9.
