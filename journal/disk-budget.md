@@ -84,6 +84,7 @@ The budget was not run on and off at that lower rate.
 ## Wrong guesses
 
 - That a floor which rises to the calm rate is a harmless way to end starvation.
+- That a seed's receiver can pace itself. Only the sender knows whether writes are waiting for that copy, so each piece now says whether it may wait.
 - That a backup's deadline could cover all of it. Reading a large store takes minutes, and would have lifted the budget for all that time.
 
 A sync's time includes its thread's waits for a core. On a machine with a load of 260, five nodes therefore spent most of a minute at 4 to 10 MiB/s. Their debts rose and fell, and none stayed at its bound.

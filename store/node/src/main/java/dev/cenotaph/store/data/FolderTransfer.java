@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Carries a backup's files from one node to another, in pieces. */
 public final class FolderTransfer {
@@ -90,15 +91,24 @@ public final class FolderTransfer {
     }
   }
 
-  /** Writes pieces into a folder. It syncs as it goes, within the {@link DiskBudget}. */
+  /**
+   * Writes pieces into a folder. It syncs as it goes, within the {@link DiskBudget} if the sender
+   * allows.
+   */
   public static final class Receiver {
     private static final int BLOCK_BYTES = 4096;
 
     private final Path root;
+    private final LongConsumer budget;
     private final Set<Path> unsynced = new HashSet<>();
     private long unsyncedBytes;
 
     public Receiver(Path root) {
+      this(root, DiskBudget.node()::draw);
+    }
+
+    Receiver(Path root, LongConsumer budget) {
+      this.budget = budget;
       this.root = root.normalize();
     }
 
@@ -117,7 +127,9 @@ public final class FolderTransfer {
       unsynced.add(path);
       unsyncedBytes += Math.max(BLOCK_BYTES, piece.getBytes().size());
       if (unsyncedBytes >= DiskBudget.STEP_BYTES) {
-        DiskBudget.node().draw(unsyncedBytes);
+        if (piece.getMayWait()) {
+          budget.accept(unsyncedBytes);
+        }
         Folders.sync(unsynced);
         unsynced.clear();
         unsyncedBytes = 0;

@@ -154,7 +154,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
       FolderTransfer.send(
           backup.data(),
           piece -> {
-            out.send(piece.toBuilder().setFencePosition(fences).build());
+            boolean mayWait = paced ? pace.isGentle() : !pace.logOutrunsIt();
+            out.send(piece.toBuilder().setFencePosition(fences).setMayWait(mayWait).build());
             if (paced) {
               pace.sent(piece.getBytes().size());
             }

@@ -20,6 +20,7 @@ final class SeedPace {
   private final Backup backup;
   private CompletableFuture<Void> confirmed;
   private long bytes;
+  private boolean gentle;
 
   SeedPace(WritableCopy primary, Backup backup) {
     this.primary = primary;
@@ -30,11 +31,17 @@ final class SeedPace {
   void sent(int pieceBytes) {
     bytes += pieceBytes + PIECE_OVERHEAD_BYTES;
     if (bytes >= STEP_BYTES) {
-      if (servesWithoutTheCopy() && !logOutrunsIt()) {
+      gentle = servesWithoutTheCopy() && !logOutrunsIt();
+      if (gentle) {
         DiskBudget.node().draw(bytes);
       }
       bytes = 0;
     }
+  }
+
+  /** Whether the last step could wait. */
+  boolean isGentle() {
+    return gentle;
   }
 
   /** Only a follower that is in sync can confirm the primary. */
@@ -48,7 +55,7 @@ final class SeedPace {
   }
 
   /** Later backups would let the log be trimmed past this one before the copy had caught up. */
-  private boolean logOutrunsIt() {
+  boolean logOutrunsIt() {
     return !primary
         .context()
         .backups()
