@@ -142,10 +142,10 @@ class Gate:
         """Puts writes that got no verdict on record, in one try, since a caller waits."""
         request = Request.post(f"{self._path}?unanswered=true", {"writes": _claims(writes)})
         try:
-            self._transport.once(self._hubs, request)
+            # A malformed batch would never pass, and would hold up the others.
+            return self._transport.once(self._hubs, request).status in (200, 400)
         except Unavailable:
             return False
-        return True
 
     def hand_in(self) -> None:
         """Puts the writes that wait in memory on record, if a hub answers."""

@@ -43,9 +43,10 @@ def mode(cluster: RunningCluster, name: str) -> Any:
     return next(s for s in call(cluster, "/v1/stores")[1]["items"] if s["name"] == name)["fence"]
 
 
-def refusals(cluster: RunningCluster, subject: str) -> int:
+def refusers(cluster: RunningCluster, subject: str) -> set[str]:
+    """A refusal is handed in again if a hub's answer comes late, so it may be on record twice."""
     events = call(cluster, f"/v1/audit?subject={subject}")[1]["items"]
-    return sum(event["type"] == "write_refused" for event in events)
+    return {event["store"] for event in events if event["type"] == "write_refused"}
 
 
 def test_no_service_needs_a_hub_or_the_authority(
@@ -53,11 +54,12 @@ def test_no_service_needs_a_hub_or_the_authority(
 ) -> None:
     early, ann, bo, cy = (unique(one) for one in ("early", "ann", "bo", "cy"))
     cluster.erase(early)
-    shops = []
+    shops, names = [], set()
     for kind in (cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL):
         name, port = unique("shop"), ports()
         shop = Shop(cluster.app.gate(name), kind, new_database(kind))
         shops.append(shop)
+        names.add(name)
         for scope in (serving(shop.application(), port), local(cluster, name, port)):
             scope.__enter__()
             request.addfinalizer(lambda scope=scope: scope.__exit__(None, None, None))  # type: ignore[misc]
@@ -83,7 +85,12 @@ def test_no_service_needs_a_hub_or_the_authority(
                     shop.write(erased)
             with pytest.raises(cenotaph.Refused, match="stale_generation"):
                 shop.write(cy)
-    soon(lambda: refusals(cluster, ann) == len(shops))
+    soon(lambda: refusers(cluster, ann) == names)
+
+
+def test_a_refusal_stays_saved_while_the_hubs_reject_the_token(cluster: RunningCluster) -> None:
+    gate = cenotaph.Cluster(cluster.dir / "app.json", "revoked").gate("shop")
+    assert not gate.record([("ann", 1)])
 
 
 def test_an_acknowledgement_waits_for_the_guard(

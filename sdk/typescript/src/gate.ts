@@ -97,14 +97,17 @@ export class Gate {
 
   /** Puts writes that got no verdict on record. */
   async record(writes: readonly Claim[]): Promise<void> {
-    await this.#transport.call(() => this.#hubs, post(`${this.#path}?unanswered=true`, { writes }));
+    const request = post(`${this.#path}?unanswered=true`, { writes });
+    const response = await this.#transport.call(() => this.#hubs, request);
+    // A malformed batch would never pass, and would hold up the others.
+    if (response.status !== 400) response.ok();
   }
 
   /** Puts the writes that wait in memory on record, in the background. */
   handIn(): void {
     if (this.#unanswered.length > 0) {
       const late = this.#unanswered.splice(0);
-      this.record(late).catch((error) => error instanceof Unavailable && this.#remember(late));
+      this.record(late).catch(() => this.#remember(late));
     }
   }
 
