@@ -64,6 +64,12 @@ One block can now take a row from a copy's log, data and backups together. The o
 with its data folder moved away, the copy passes over its damaged backups and is rebuilt from another. `BorrowedValuesTest` does that with a whole log and a trimmed one.
 
 Damage to the log alone used to mend itself, and now needs an operator if it hits a live value. The number of blocks whose loss needs one has not changed.
+So the test of a follower that leaves a damaged segment now uses a queue, which borrows nothing. A copy could rebuild itself here too, if only one of a shard did so at a time. That is not built.
+
+### On a cluster
+
+Two runs of the bench had three copies and a purge every 12 s: one of the append log and blobs, and one of the key-value and search stores. Each met kills, restores, old and empty disks, a destroyed primary and a split.
+Neither had a violation. The machine was badly overloaded, and the splits of stores of 200 and 100 MB took three and four minutes to drop the other half's rows. We did not compare that with a store that borrows nothing.
 
 ## What it costs
 
@@ -137,6 +143,7 @@ By arithmetic from these counts, at 200,000 writes/s:
 | Zeros, and the bench's history | About 140 |
 | In all | About 1,625 |
 
+The finished key-value change was not measured at that rate. Its row has one byte more than the trial's.
 The goal of 1,300 is missed by a quarter. It allowed 150 for the syncs, and 65 for the last row. Without those two rows the product writes 1,085 bytes, against a floor of 860.
 A sync costs 7 to 10 KiB whatever it carries, so what is left is to sync less often, or to have the shards of a node share a log.
 
