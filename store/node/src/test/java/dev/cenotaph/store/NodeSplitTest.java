@@ -304,6 +304,7 @@ class NodeSplitTest {
         () ->
             node.count(LEAVES) == 0
                 || reports.stream().filter(report -> report.getSplit().getServes()).count() > 1);
+    assertThat(node.count(LEAVES)).as("the parent keeps its child's rows").isEqualTo(3);
     child.acceptLoss(RepairOptions.NONE).get();
 
     until(() -> child.status().notServing() == null);
