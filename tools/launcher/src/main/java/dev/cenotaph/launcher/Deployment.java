@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,6 +204,32 @@ public final class Deployment {
 
   public List<StoreSpec> stores() {
     return map.stores();
+  }
+
+  /**
+   * The shards that stop if one zone does, because it has two of their copies. Once a store's nodes
+   * have changed, only the authority knows where its copies are, so none is named.
+   */
+  public List<Integer> shardsThatAZoneStops(StoreSpec store) {
+    if (store.roster() != null) {
+      return List.of();
+    }
+    return IntStream.range(0, store.shards())
+        .filter(shard -> shareAZone(store, shard))
+        .boxed()
+        .toList();
+  }
+
+  private boolean shareAZone(StoreSpec store, int shard) {
+    List<String> zones =
+        store.nodesOf(shard).stream()
+            .flatMap(
+                copy ->
+                    placement.hosts().stream()
+                        .filter(host -> host.runs(PlannedNode.of(store, copy))))
+            .flatMap(host -> Stream.ofNullable(host.zone()))
+            .toList();
+    return zones.stream().distinct().count() < zones.size();
   }
 
   /** The stores that had one copy, and have three in the files that {@link #write} writes. */

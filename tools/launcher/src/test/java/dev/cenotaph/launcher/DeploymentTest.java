@@ -67,6 +67,22 @@ class DeploymentTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"z3, []", "z1, [0]"})
+  void shardsThatOneZoneWouldStopAreNamed(String lastZone, String shards) throws IOException {
+    Path topology =
+        Files.writeString(
+            dir.resolve("zones.json"),
+            """
+            {"stores": [{"name": "ledger", "kind": "key-value"}], "copies": 3, "hosts": [
+              {"address": "a.example", "zone": "z1", "nodes": ["authority-0", "ledger-0"]},
+              {"address": "b.example", "zone": "z2", "nodes": ["authority-1", "ledger-1"]},
+              {"address": "c.example", "zone": "ZONE", "nodes": ["authority-2", "ledger-2"]}]}"""
+                .replace("ZONE", lastZone));
+    Deployment deployment = new Deployment(dir.resolve("cluster"), topology, false);
+    assertThat(deployment.shardsThatAZoneStops(deployment.stores().get(0))).hasToString(shards);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "a.example, ledger-1, a.example, https://a.example:7408",
     "192.0.2.1, authority-1, 192.0.2.1, https://192.0.2.1:7400",

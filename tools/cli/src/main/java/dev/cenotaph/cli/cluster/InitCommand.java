@@ -184,6 +184,17 @@ public final class InitCommand extends ClusterCommand {
                 "%s has three copies of each shard, on %d nodes.%n",
                 store.name(),
                 store.nodeCount());
+        List<Integer> stopped = deployment.shardsThatAZoneStops(store);
+        if (!stopped.isEmpty()) {
+          remarks()
+              .printf(
+                  Locale.ROOT,
+                  "Warning: %d of its shards would stop with one zone, which holds two or more of their copies. Shard %d is on %s.%n",
+                  stopped.size(),
+                  stopped.get(0),
+                  String.join(
+                      ", ", store.nodesOf(stopped.get(0)).stream().map(store::nodeName).toList()));
+        }
       } else if (store.mayHaveCopies()) {
         remarks().printf("%s has one copy of each shard.%n", store.name());
       }
