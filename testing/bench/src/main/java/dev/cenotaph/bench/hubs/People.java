@@ -50,11 +50,11 @@ final class People {
   static int numberOf(String id) {
     long high = Long.parseLong(id, LOW_HALF, LOW_HALF + 4, 16);
     long low = Long.parseLong(id, LOW_HALF + 5, id.length(), 16);
-    return Math.toIntExact((high << 48 | low) * GATHER);
+    return Math.toIntExact(((high << 48) | low) * GATHER);
   }
 
   /** What a service holds of a person at first. */
   static int rows(int person, int service) {
-    return ((person * SPREAD >>> 40) + service) % ONE_SERVICE_IN == 0 ? ROWS_EACH : 0;
+    return (((person * SPREAD) >>> 40) + service) % ONE_SERVICE_IN == 0 ? ROWS_EACH : 0;
   }
 }
