@@ -3,12 +3,46 @@
 These are suspicions that nobody has yet shown or ruled out. Each comes from an independent tester or a developer of that area, and speaks of the code as they saw it.
 A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [listed with the reason](leads-ruled-out.md).
 
+## After the new write path, the shared nodes and the new stores
+
+Nobody but their authors has read these features or tried to break them: marks that go ahead of a commit, borrowed values, the shared fence log and witness,
+one receipt for a hub's pass, the local fence, the Java library, retention, the monthly report, Kafka and Iceberg.
+
+The write path:
+
+- At full size a write mostly [waits for the authority](three-zones.md#where-the-time-goes). Relays have not been run on and off there. Six takeovers in that run had no fault, and were not traced.
+- In memory, with eleven idle cores, a quiet second's p99 is 20 to 25 ms. The first five measured seconds are three to six times worse, on cold code. Either alone breaks the gate.
+- The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.
+- Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
+- A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it. No run has been timed with purges. [Values written once](values-written-once.md) has the steps left to one way of replicating.
+- The kernel writes pages that `WriteBehind` is holding back once they are 30 s old, in one burst.
+- A copy of three whose rows are damaged waits for an operator, though it could rebuild itself as it does for a damaged log.
+- JDK 25 without its ahead-of-time cache was no quicker in one run. The cache was not tried.
+- The bench excuses the failed writes of a shard with two copies down, and says nothing of them. Its report should count those too.
+
+Crowded nodes and hubs:
+
+- The orders name at most 256 of a store's disks (`KnownDisks.MOST`). What a recovery misses in a store of 1,200 copies was not examined.
+- Each copy has its own block cache, memtables and feed windows, and nothing bounds their sum on a node of 200 busy copies.
+- Logs share 32 threads. With 400 shards on one saturated disk there were 189 takeovers, of which a killed node explains about 67.
+- A replica needs one node for each shard, so 405 shards took 251 processes.
+- On a busy machine `PassPace` stays at two turns, and a burst of 917 erasures a second drained at about 660.
+- After `archive off`, every recovery needs `--archive` or `--no-archive`, for good. Bundles from before the archive was first set do not name it.
+
+Services, Kafka and Iceberg:
+
+- An operator cannot export an erased subject's kept rows. One open transaction of an erased subject holds up every later acknowledgement, since guards are set in order.
+- The monthly report was not timed on a large month. The Spring starter was run only with `JdbcClient`, and not with JPA or Spring Security.
+- A Kafka erasure waits for every older record, even if its subject has none. A filter of subjects for each stretch of offsets could confirm most after seven minutes.
+- Kafka's `send` could ask about the next batch while it waits for the gate. Transactions are tested only in Java, and a cluster from `init` was not tried.
+- By reading, a hub cannot read compressed topics if its temporary folder is on a `noexec` volume.
+- An Iceberg delete file is read once for each data file that is rewritten, and one table's long rewrite delays the others' counts. Certificates say that the lake removed "at least 0" rows.
+- A hub takes only a fixed bearer token for an Iceberg catalog, and replacing it makes the hub count every table again.
+
 ## After the fixes of 0.6.0
 
 Witnesses and Raft:
 
-- A node witnesses by the newest mark of any of its copies, but old disks ask only the copies that they know. A copy that joined under a second before a crash could be the only one with the mark. By reading.
-- Each copy takes in every fence by itself. With 432 copies on five cores, a batch of 10,000 erasures made store nodes look silent, and some calls got 503 ([scale-1](bugs/scale-1-witnesses-reread-the-backlog.md)).
 - A snapshot can still drop a purge that is queued for the log. Whether the segments that stay can stop the next start was not examined.
 - That Ratis's unlocked candidate cannot elect two leaders is [an argument](guarding-ratis.md#the-terms-file), with no test or model.
 - Delete `RatisFields` and review `LogRest` with the first release of Ratis after 3.3.1.
@@ -22,8 +56,7 @@ Built-in stores and upgrades:
 
 Other stores:
 
-- A service's kept rows have no date, and a subject who has some cannot be reopened.
-- Erasures that were complete stay so while a new table is unlisted. PostgreSQL's connector withdraws them.
+- A subject for whom a service keeps rows cannot be reopened.
 - Each new incarnation of a service reports all its kept erasures once more. That was not measured with many.
 - `RedisCache` notices an interrupt only once its barrier has ended, which takes 10 s at most.
 - The check for a short prefix samples 40 folders, so one folder of subjects among more like-named folders of files is missed. A request file's column is missed if neither its heading nor its values are known words.
@@ -40,7 +73,6 @@ CI:
 
 From the testers of those fixes:
 
-- A recovery learns of a former archive only from its own node's disk. After `archive off`, one on an empty disk does not ask for it, and the stores may open without an erasure that only it has. By reading.
 - When the archive shows that the disks are old, the 503 names only `archive status` and `hold confirm`. It should say that the disks are old, and name `recover`.
 - Removing an only store's second agent while the whole authority is down seems to leave the start waiting for `hold confirm`, since that agent is still an elector. By reading.
 - A deployed cluster with no archive, in which no store node has ever started, seems to need `hold confirm` after each whole restart, and says that its disks are empty. By reading.
@@ -48,11 +80,9 @@ From the testers of those fixes:
 - A shard that leaves a node empties the node's folders of all but other shards' files. If such a folder is a volume's root, anything else that an operator keeps there is deleted too.
 - The check that the log, backups and spool lie outside the data folder compares names, and does not follow symbolic links.
 - `reopen` trusts the authority's record of a fenced service's kept rows. Just after a library's upgrade from 0.5.0, before the patrol has passed, it can reopen a subject who has some. Those rows stay hidden and the erasure turns partial at its next count, but that service refuses the subject's writes until they are deleted.
-- `erase --where Status=approved` takes a subject who also has a row that says `withdrawn`. It counts that row as left out, but does not say that the subject is on both.
 - An erasure with no address that is requested while the directory is down needs `attest`. Its message first suggests `store add --directory`, which does not help there.
 - With an attested store, `recheck` exits with 3 even if the only rows left are kept ones.
 - `erase --dry-run` says "no answer" from a service with an unlisted table. Only the erasure's status and the service's log name the table.
-- In SQLite and MySQL, a common table expression with a column list or `MATERIALIZED` passes for the table of the same name, as if `count` had read it.
 - PostgreSQL: one claimed address makes every later crash need `accept_lost_moves`, for good. A planned switchover needs it too. Neither lost a commit in the trials, and both look like a restored copy from inside.
 - PostgreSQL: `doctor` does not print the lost-moves fault, although the manual says that it lists the faults. The alert has it, and begins "writes lost The database. The database".
 - PostgreSQL: `attach` refuses a `tsvector` trigger under `WHEN (OLD.name IS DISTINCT FROM NEW.name)`, or after an unrelated `IF ... END IF`, although both make the copy anew. Listing the column is the way on.
