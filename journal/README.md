@@ -117,6 +117,12 @@ describes the product as it is.
 - [Hosted Redis](hosted-redis.md)
 - [A service accounts for every table](services-tables-and-kept-rows.md)
 - [PostgreSQL: renewing the fence's code with no attach](postgres-upgrades-of-0.6.md)
+- [A store declares its parts, and a sweep answers](store-parts.md)
+- [Stores that work in the background](background-stores.md)
+- [The local fence](local-fence.md)
+- [Retention in services, and what a regulator asks for](retention-and-reports.md)
+- [Iceberg's rounds](iceberg.md)
+- [Fencing Kafka](kafka.md)
 
 ## Growing a cluster
 
@@ -170,6 +176,14 @@ describes the product as it is.
 - [Keeping records as bytes until they are in the engine](records-as-bytes.md)
 - [Beside Kafka](beside-kafka.md)
 - [Takeovers and overload on a full machine](peak-takeovers.md)
+- [One round of syncs](one-round-of-syncs.md)
+- [One budget for a node's background I/O](disk-budget.md)
+- [Writing a value once on each node](values-written-once.md)
+- [Background threads on idle cores](idle-threads.md)
+- [Where the fixed CPU cost goes](fixed-cpu-cost.md)
+- [A node is one participant](one-participant.md)
+- [An erasure's cost with 400 services](many-services.md)
+- [A million writes a second in three zones](three-zones.md)
 
 ## Testing
 
@@ -215,3 +229,4 @@ These are the runs behind the [performance page](../docs/performance.md), with t
 - [Fault tests, third round: three copies](measurements/fault-tests-3.md)
 - [The rebuilt write path under faults](measurements/rounds-under-faults.md)
 - [After splits, write windows and records as bytes](measurements/splits-and-windows.md)
+- [Trials of the write path's steps](measurements/write-path-trials.md)

@@ -1,0 +1,51 @@
+# Trials of the write path's steps
+
+Each row is one run of a short `main.json` with three copies at 200,000 writes/s, with its history checked and no violation: 20 s of warm-up, 25 to 60 s measured,
+a million rows beforehand, and one subject of 500,000. Each table is one 32-core machine, and machines differed by a fifth, so compare rows only within a table.
+"Host" is the cores that the host took, and over half a core ranks nothing. "Probe" is the p99 of the bench's own syncs. Times are in ms. Single runs choose what to build, and prove no gain.
+
+## Before any change
+
+| `19341985` | p50 | p99 | CPU-s a million | Bytes a write | Idle cores | Probe | Host |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| On the disk | 154 | 1,432 | 105 | 2,168 | 2.9 | 106 | 0.4 |
+| Engines' folders in memory | 40 | 494 | 103 | 1,576 | 4.6 | 71 | 0.5 |
+| The same again | 37 | 422 | 102 | 1,570 | 4.8 | 63 | 0.3 |
+| All in memory | 13.7 | 72 | 99 | | 7.8 | | 0 |
+| The same on JDK 25 | 15.8 | 74 | 104 | | 6.3 | | 0.2 |
+| All in memory, at 400,000 writes/s | 50 | 232 | 64 | | 1.3 | | 0.1 |
+
+The second and third rows were meant to show the most that pacing and writing once could give. They probably do not: a backup links the engines' files, and across two
+file systems it copies them, so those bytes reached the disk anyway. We first took the 1,570 bytes for the logs' own. A block trace later gave the logs 700.
+
+In memory, the network threads took 10 of the 24 busy cores, and 9 at twice the rate, so their cost follows messages and not writes. The compilers took 3.3.
+The first five measured seconds had a p99 of 172, 128, 92, 65 and 47, and the rest mostly 25 to 40. Erasures begin when warm-up ends, so their code is cold.
+
+## The budget, and one round of syncs
+
+| | p50 | p99 | Complete, p99 | CPU-s a million | Bytes a write | Probe | Host |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Neither, on the disk | 34.5 | 546 | 2,202 | 83 | 2,246 | 68 | 0.1 |
+| [The budget](../disk-budget.md) alone | 41 | 203 | 345 | 97 | 2,215 | 17 | 1.1 |
+| The budget, with other constants | 43.5 | 203 | 2,817 | 90 | 2,068 | 23 | 1.3 |
+| [One round](../one-round-of-syncs.md) alone | 20.3 | 226 | 821 | 86 | 2,229 | 41 | 0 |
+| Neither, in memory | 11.8 | 33 | 91 | 86 | | | 0 |
+| One round, in memory | 11.4 | 54 | 159 | 93 | | | 0.6 |
+
+## Values written once, overlapped syncs and idle threads
+
+All of these have the budget and one round.
+
+| | p50 | p99 | CPU-s a million | Bytes a write | Probe | Host |
+|---|--:|--:|--:|--:|--:|--:|
+| The append log's and blobs' [values once](../values-written-once.md) | 42 | 570 | 101 | 1,941 | 20 | 1.0 |
+| And overlapped syncs | 22.3 | 176 | 98 | 1,915 | 21 | 0.1 |
+| The key-value store's values once too, with no overlap | **12.7** | **76** | 92 | **1,645** | 5 | 0 |
+| In memory, with no [idle threads](../idle-threads.md) | 10.5 | 46 | 93 | | | 0 |
+| Compilers' and RocksDB's threads idle | 10.0 | 33 | 101 | | | 0 |
+| All background threads idle | 10.2 | 241, and a false takeover | 110 | | | 0.1 |
+
+The key-value trial was built only to give an upper bound, and was to be rejected. It was the first run on the disk with no slow spell, at 330 MB/s, so it was built properly.
+
+Six more runs, of the warden and of a write's phases, lost 3 to 15 cores to the host, and had p99s of 70 to 2,591. They showed only that when cores are short,
+two thirds of a write's time on its node go to the barrier and the mark.
