@@ -98,6 +98,15 @@ One run of `testing/bench/many-shards` had 32 cores, of which the host took abou
 
 The cause was not traced. That rate needs about 60,000 syncs a second, and the disk does about 15,000. Each write also takes rounds of its own at the authority, which are hedged and repeated when they are slow.
 
+A later run of the same script had 8 cores of an overloaded machine, and 300 writes a second. It broke no promise either. Idle, the store had 723 threads and took 0.61 cores.
+Primaries asked 299 times to hand over because they could not reach the authority, which was only slow. `Fitness` trusts a follower that has had no late barrier for 700 ms,
+and a resting one sends a barrier only every 2 s. Whether that is the cause was not examined. The build from before also had 53 new epochs in a burst of erasures, with 144 shards.
+
+## Takeovers
+
+One shard was taken over 167 ms after its primary was killed, under a light load: the claim at 92 ms, the new set at 134, and then the last record applied.
+So the protocol leaves room for a takeover in 0.3 s, and what is slow at peak is still to be traced. With 48 primaries on the dead node the slowest took 1.0 to 1.4 s, before and after this work, on a machine too busy to rank them.
+
 ## Wrong guesses
 
 - Sharing threads and connections was expected to halve the idle cost, and took off a sixth. The cost was in the number of timers and heartbeats.
