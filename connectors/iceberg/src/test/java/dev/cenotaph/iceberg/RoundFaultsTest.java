@@ -199,6 +199,9 @@ class RoundFaultsTest {
           Twins.deleting(pay.twin(), "bo").commit();
         } catch (ValidationException lost) {
           // Its engine reports the failure, and the rows stay.
+        } catch (IllegalArgumentException expired) {
+          // So it does if the snapshot that the delete read has expired.
+          assertThat(expired).hasMessageContaining("is not an ancestor");
         }
       }
       case COMPACTION -> pay.compact();
