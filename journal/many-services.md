@@ -105,6 +105,12 @@ All three libraries keep two requests in flight, and calls that come meanwhile s
 A request waits 50 ms at most for a place, so a hub that hangs holds up only the calls that were sent to it. A malformed generation travels alone, because the hub would refuse the whole request.
 The gate over frames was not built. It would make a call cheaper, but each library would need a second protocol.
 
+With the Java library on 8 busy cores, a hub took 764 µs for each write of one caller, 30 µs with 64 callers, and 10 µs with 256. The other two libraries were not timed.
+
+## Not done
+
+At 300 erasures a second a hub's passes run back to back. A gap of 0.75 ms for each store between one store's passes should cut the calls, and the 4.4 cores, to about a third. It was written, and left out because it was not timed on a steady machine.
+
 ## Ten million erasures
 
 `cenotaph bench hubs --phases history --services 4` erased 10 million of 110 million subjects, whose ids are UUIDs. The services held their rows as a function of the id, and the built-in store was empty, so this measures the fence and not a store's rows.

@@ -252,7 +252,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
   public Optional<Page> export(String subject, String cursor) throws StoreFailure {
     prefix.requireNoUnescapedFolder(subject);
     List<Folder> had = through(everything(subject));
-    List<Folder> all = live(had.get(had.size() - 1));
+    List<Folder> all = withEmptied(live(had.get(had.size() - 1)), subject, cursor);
     if (cursor.isEmpty()) {
       prefix.requireNotMistyped();
       for (Folder folder : all) {
@@ -270,6 +270,19 @@ final class Bucket implements ObjectStore, UnfencedStore {
     page.items().stream().skip(inline).map(this::withoutValue).forEach(items::add);
     calls.ping();
     return Optional.of(new Page(folderAt(all, cursor).generation(), items, page.next()));
+  }
+
+  /** A folder that the last page led to may have lost its last object since, and be unlisted. */
+  private List<Folder> withEmptied(List<Folder> listed, String subject, String cursor) {
+    if (level == StoreLevel.FENCED || cursor.isEmpty()) {
+      return listed;
+    }
+    Stream<Folder> next =
+        keys.folderOf(keys.prefix() + cursor).filter(one -> one.subject().equals(subject)).stream();
+    return Stream.concat(listed.stream(), next)
+        .distinct()
+        .sorted(Comparator.comparingLong(Folder::generation))
+        .toList();
   }
 
   private Optional<Item> item(S3Object object) throws StoreFailure {

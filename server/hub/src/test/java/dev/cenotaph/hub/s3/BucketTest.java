@@ -250,6 +250,10 @@ class BucketTest extends BucketFixture {
     assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(third, "ann/"));
     bucket.delete(third, "both");
     assertThat(exported(bucket, "ann")).containsExactly("ann/scan");
+    assertThat(bucket.export("ann", "ann@5/").orElseThrow().items())
+        .as("a folder that has gone since the last page")
+        .isEmpty();
+    assertThatIllegalArgumentException().isThrownBy(() -> bucket.export("ann", "bo/"));
   }
 
   @ParameterizedTest
