@@ -138,11 +138,12 @@ class ServiceOperator(Operator):
         body = {"subject": subject, "expected_generation": self.payments.generations[subject]}
         return "POST", "/v1/erasures", body
 
-    def erase(self, subject=None, away=True):
+    def erase(self, subject=None, away=True, meanwhile=lambda: None):
         """The service is `away` from the hubs at first."""
         payments, cluster = self.payments, self.cluster
         subject = subject or self.random.choice(payments.live())
         payments.hang_up()
+        meanwhile()
         if self.fence == "local" and away:
             authority = cluster.nodes[cluster.authority()[0]]["http"]
             status, _ = cluster.call(authority, *self.ask_to_erase(subject))
@@ -201,8 +202,7 @@ class ServiceOperator(Operator):
         hold = self.cluster.ask("POST", "/v1/holds", {"subject": subject, "reason": "A court"})
         self.cluster.attempt("erase", subject, "--yes")
         self.payments.check([subject])
-        self.cluster.do("hold", "lift", hold["id"], "--yes")
-        self.erase(subject)
+        self.erase(subject, meanwhile=lambda: self.cluster.do("hold", "lift", hold["id"], "--yes"))
 
     def restore_database(self):
         payments, copy = self.payments, sqlite3.connect(":memory:")

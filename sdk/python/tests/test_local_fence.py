@@ -88,6 +88,30 @@ def test_no_service_needs_a_hub_or_the_authority(
     soon(lambda: refusers(cluster, ann) == names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals-1")
+def test_a_refusal_is_audited_once_though_an_answer_is_lost(
+    new_database: NewDatabase, cluster: RunningCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    name, ann, port = unique("shop"), unique("ann"), ports()
+    gate, sent = cluster.app.gate(name), []
+    record = gate.record
+
+    def lose_first_answer(writes: Any) -> bool:
+        sent.append(record(writes))
+        return len(sent) > 1 and sent[-1]
+
+    monkeypatch.setattr(gate, "record", lose_first_answer)
+    shop = Shop(gate, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with serving(shop.application(), port), local(cluster, name, port):
+        soon(lambda: shop.service.fence == "local")
+        cluster.authority.erase(ann)
+        with pytest.raises(cenotaph.Refused):
+            shop.write(ann)
+        soon(lambda: sent.count(True) == 2)
+        events = call(cluster, f"/v1/audit?subject={ann}")[1]["items"]
+        assert sum(event["type"] == "write_refused" for event in events) == 1
+
+
 def test_a_refusal_stays_saved_while_the_hubs_reject_the_token(cluster: RunningCluster) -> None:
     gate = cenotaph.Cluster(cluster.dir / "app.json", "revoked").gate("shop")
     assert not gate.record([("ann", 1)])

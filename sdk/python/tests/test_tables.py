@@ -111,7 +111,7 @@ def test_no_erasure_completes_beside_an_unlisted_table(
         assert cluster.authority.wait(erasure).state == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A known issue")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dates-1")
 def test_a_withdrawn_confirmation_dates_no_answer(
     new_database: NewDatabase, cluster: RunningCluster
 ) -> None:

@@ -102,6 +102,8 @@ class StoreReportsTest {
     assertThat(get("/v1/erasures?state=settled").findValuesAsText("subject")).contains("ann");
     assertThat(get("/v1/erasures?state=partial").findValuesAsText("subject")).doesNotContain("ann");
     assertThat(get("/v1/erasures/counts").get("retained").asLong()).isOne();
+    // The open bug holds-1: this should save the row.
+    assertThat(cli(4, "hold", "place", "ann", "--reason", "A court")).contains("bank (checks)");
     assertThat(cli(7, "recheck", "ann")).contains("kept until they fall due");
     assertThat(cluster.count(NODE, "ann")).isOne();
     assertThat(verify(id))
