@@ -36,8 +36,7 @@ class PostgresFailoverTest {
       new Attachment(config).attach();
       String[] args = {"postgres", "agent", naming(config, promoted).toString()};
       try (AgentProcess first = new AgentProcess(cluster, "bank-0", Cenotaph.class, args);
-          AgentProcess second = new AgentProcess(cluster, "bank-0-standby", Cenotaph.class, args)) {
-        first.awaitReady();
+          AgentProcess second = standbyBehind(first, cluster, args)) {
         second.awaitOutput("is standing by");
         assertThat(nothingIsFound(cluster, "nobody")).isFalse();
         soon().until(() -> promoted.sql("TABLE cenotaph.fence").contains("nobody"));
@@ -64,6 +63,13 @@ class PostgresFailoverTest {
         soon().untilAsserted(() -> assertThat(alerts(cluster)).doesNotContain("was promoted"));
       }
     }
+  }
+
+  /** Of two agents that start together, either may end up in charge. */
+  private static AgentProcess standbyBehind(AgentProcess first, TestCluster cluster, String... args)
+      throws IOException {
+    first.awaitReady();
+    return new AgentProcess(cluster, "bank-0-standby", Cenotaph.class, args);
   }
 
   private static String alerts(TestCluster cluster) {
