@@ -45,6 +45,11 @@ final class Expiry {
     return !dirty.isEmpty();
   }
 
+  /** The owners may expire these snapshots during the wait, and leave their files. */
+  void rememberFiles() throws IOException, InterruptedException {
+    Tidy.schedule(table, listing.reachedFrom(dirty));
+  }
+
   /**
    * The snapshots that only their owners may give up, each with what it is called. Those are the
    * heads of branches and tags, and writes that are staged for an audit and not yet published.
@@ -61,13 +66,17 @@ final class Expiry {
                   .forEach(one -> reached.add(one.snapshotId()));
             });
     table.snapshotLog().forEach(entry -> reached.add(entry.snapshotId()));
-    Set<String> published =
-        table.snapshots().stream()
-            .map(one -> note(one, SnapshotSummary.PUBLISHED_WAP_ID_PROP))
-            .collect(Collectors.toSet());
+    // Several writes may share one wap.id, and a publication may have been rolled back.
+    Set<String> published = new HashSet<>();
+    if (table.currentSnapshot() != null) {
+      SnapshotUtil.ancestorsOf(table.currentSnapshot().snapshotId(), table::snapshot)
+          .forEach(one -> published.add(note(one, SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP)));
+    }
     for (Snapshot one : table.snapshots()) {
       String staged = note(one, SnapshotSummary.STAGED_WAP_ID_PROP);
-      if (!staged.isEmpty() && !published.contains(staged) && !reached.contains(one.snapshotId())) {
+      if (!staged.isEmpty()
+          && !published.contains(Long.toString(one.snapshotId()))
+          && !reached.contains(one.snapshotId())) {
         pins.put(one.snapshotId(), "the unpublished snapshot " + one.snapshotId());
       }
     }

@@ -145,6 +145,10 @@ final class Rewrite {
         break;
       }
       shift.requireLeave();
+      // The owners may expire the originals' snapshots at once, and leave the files.
+      Tidy.schedule(
+          table,
+          ready.stream().map(one -> one.original.file().location()).collect(Collectors.toSet()));
       RewriteFiles commit = table.table().newRewrite().validateFromSnapshot(planned);
       for (Change change : ready) {
         commit.deleteFile(change.original.file());

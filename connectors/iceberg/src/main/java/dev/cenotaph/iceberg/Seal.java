@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.iceberg.files.Uncovered;
 import dev.cenotaph.iceberg.parquet.OwnerColumns;
 import dev.cenotaph.protocol.Json;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
@@ -37,6 +41,10 @@ record Seal(
     long rewrittenAtMs) {
   static final String BRANCH = "cenotaph";
   private static final String KEY = "cenotaph.seal";
+  private static final String PASSED = "cenotaph.passed";
+
+  /** A round takes at most three seals, and its files are tidied when it ends. */
+  private static final int PASSED_KEPT = 100;
 
   enum Stage {
     REWRITING,
@@ -97,6 +105,15 @@ record Seal(
     }
   }
 
+  /** The ids of the seals that led to the table's present one, the latest first. */
+  static List<String> passed(TableMetadata table) {
+    if (table.ref(BRANCH) == null) {
+      return List.of();
+    }
+    Snapshot head = table.snapshot(table.ref(BRANCH).snapshotId());
+    return Splitter.on(',').omitEmptyStrings().splitToList(head.summary().getOrDefault(PASSED, ""));
+  }
+
   static boolean is(Snapshot snapshot) {
     return snapshot.summary() != null && snapshot.summary().containsKey(KEY);
   }
@@ -120,7 +137,13 @@ record Seal(
     if (table.ref(BRANCH) != null) {
       json.put("parent-snapshot-id", requireNonNull(table.ref(BRANCH)).snapshotId());
     }
+    String present = Long.toString(table.ref(BRANCH) == null ? 0 : table.ref(BRANCH).snapshotId());
     json.putObject("summary")
+        .put(
+            PASSED,
+            Stream.concat(Stream.of(present), passed(table).stream())
+                .limit(PASSED_KEPT)
+                .collect(Collectors.joining(",")))
         .put("operation", "append")
         .put(KEY, Json.MAPPER.valueToTree(this).toString());
     return SnapshotParser.fromJson(json.toString());

@@ -116,6 +116,15 @@ final class SealedTable implements TableOperations {
     return TableFiles.nameOf(path).startsWith(identity.seal + "-");
   }
 
+  /**
+   * Whether a file of {@link #ownFolder} was written under a seal that led to the present one. Any
+   * other may belong to a later state of a catalog that has been restored.
+   */
+  boolean isOfAPassedSeal(String path) {
+    String file = TableFiles.nameOf(path);
+    return Seal.passed(current).contains(file.substring(0, file.indexOf('-')));
+  }
+
   @Override
   public TableMetadata current() {
     return current;

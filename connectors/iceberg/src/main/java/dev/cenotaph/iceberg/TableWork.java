@@ -128,7 +128,10 @@ final class TableWork {
       if (finished != null || fences.point().position() > 0) {
         // This comes first, since it shows that the table has all its files.
         fresh.catchUp(table, shift);
-        Tidy.run(table, shift);
+        // In mid-round it would drop the lists of files that are still to expire.
+        if (finished != null) {
+          Tidy.run(table, shift);
+        }
         count = fresh;
         table.refresh();
       }
@@ -165,11 +168,12 @@ final class TableWork {
       throws IOException, InterruptedException {
     Rewrite rewrite = new Rewrite(table, dead, shift);
     rewrite.run();
-    boolean expires = new Expiry(table, dead, shift).isNeeded();
+    Expiry expiry = new Expiry(table, dead, shift);
     shift.requireLeave();
-    if (!expires) {
+    if (!expiry.isNeeded()) {
       return finished(table.move(seal.finished()));
     }
+    expiry.rememberFiles();
     rewrite.dropRemovedEntries();
     return table.move(seal.waiting(table.current()));
   }

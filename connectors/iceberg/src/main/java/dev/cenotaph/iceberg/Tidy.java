@@ -28,7 +28,7 @@ final class Tidy {
 
   private Tidy() {}
 
-  /** Has these files deleted after the seal's next move, but for those that the table then has. */
+  /** Has these files deleted once the round has finished, but for those that the table then has. */
   static void schedule(SealedTable table, Set<String> paths) throws IOException {
     try (var out = new DataFileWriter<>(new GenericDatumWriter<String>())) {
       out.setCodec(CodecFactory.deflateCodec(1));
@@ -42,11 +42,10 @@ final class Tidy {
   }
 
   static void run(SealedTable table, Shift shift) throws IOException, InterruptedException {
-    // The folder is read first. The seal of each file in it is then the present one, or has passed.
     List<String> schedules = new ArrayList<>();
     Set<String> going = new HashSet<>();
     for (String path : table.io().list(table.ownFolder())) {
-      if (OWN.matcher(TableFiles.nameOf(path)).matches() && !table.isOfThisSeal(path)) {
+      if (OWN.matcher(TableFiles.nameOf(path)).matches() && table.isOfAPassedSeal(path)) {
         if (path.endsWith(SCHEDULE)) {
           schedules.add(path);
           going.addAll(read(table, path));

@@ -67,6 +67,8 @@ class LocalRoundsTest extends RoundContract {
     Twins pay = new Twins(lake, "pay");
     pay.both(table -> table.updateSchema().deleteColumn("generation").commit());
     pay.append("ann", "bo", "cy", "di");
+    // With the first schema gone, it is a table that never had a generation.
+    pay.both(table -> table.expireSnapshots().cleanExpiredMetadata(true).commit());
     pay.both(table -> table.updateSpec().removeField("day").commit());
     pay.both(
         table ->
