@@ -303,6 +303,9 @@ class PostgreSQL(SqlDatabase):
             "SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
             "SET LOCAL lock_timeout = '2s'",
             "SET LOCAL idle_in_transaction_session_timeout = '30s'",
+            # An erasure is acknowledged on this commit, so a crash must not undo it.
+            "SELECT set_config('synchronous_commit', 'local', true)"
+            " WHERE current_setting('synchronous_commit') = 'off'",
         ],
         Purpose.READ: ["SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"],
     }

@@ -15,7 +15,7 @@ from shop import Shop
 from test_service import NewDatabase
 
 import cenotaph
-from cenotaph.database import Cursor, SqlDatabase, Standing
+from cenotaph.database import Cursor, Purpose, SqlDatabase, Standing
 
 
 @contextmanager
@@ -141,6 +141,22 @@ def test_an_acknowledgement_waits_for_the_guard(
             assert (shop.shown(ann), shop.stored(ann)) == (0, 2)
             cluster.run("store", "resume", name)
             assert cluster.authority.wait(erasure["id"]).state == "complete"
+
+
+@pytest.mark.parametrize(("session", "sweep"), [("off", "local"), ("remote_apply", "remote_apply")])
+def test_a_sweep_waits_for_the_disk(new_database: NewDatabase, session: str, sweep: str) -> None:
+    connect = new_database(cenotaph.PostgreSQL)
+
+    def configured() -> Any:
+        connection = connect()
+        connection.execute(f"SET synchronous_commit = {session}")
+        connection.commit()
+        return connection
+
+    for purpose, expected in ((Purpose.SWEEP, sweep), (Purpose.WRITE, session)):
+        with cenotaph.PostgreSQL(configured).transaction(purpose) as tx:
+            tx.execute("SHOW synchronous_commit")
+            assert tx.fetchall()[0][0] == expected
 
 
 class Movable(cenotaph.SQLite):

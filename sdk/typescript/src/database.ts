@@ -40,8 +40,11 @@ export interface PostgresClient {
 const BEGIN: Record<Purpose, string> = {
   write: "BEGIN",
   // A sweep locks the mark, so the server must end one whose connection falls silent.
+  // An erasure is acknowledged on its commit, so a crash must not undo that.
   sweep: `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '2s';
-    SET LOCAL idle_in_transaction_session_timeout = '30s'`,
+    SET LOCAL idle_in_transaction_session_timeout = '30s';
+    SELECT set_config('synchronous_commit', 'local', true)
+      WHERE current_setting('synchronous_commit') = 'off'`,
   read: "BEGIN ISOLATION LEVEL REPEATABLE READ",
 };
 

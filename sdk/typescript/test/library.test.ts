@@ -4,7 +4,7 @@ import { request, type RequestListener } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
-import { Cluster, Gate, handler, Held, Problem, Refused, Unavailable } from "cenotaph";
+import { Cluster, Gate, handler, Held, PostgreSQL, Problem, Refused, Unavailable } from "cenotaph";
 import type pg from "pg";
 import { command, openShop, ports, serving, soon, startCluster, startPostgres } from "./rig.js";
 
@@ -499,4 +499,23 @@ test("a service's customer is exported, erased, restored and reopened", async ()
       assert.ok(asked.includes("bo@example.com"));
     });
   });
+});
+
+test("a sweep waits for the disk", async () => {
+  for (const [session, purpose, expected] of [
+    ["off", "sweep", "local"],
+    ["off", "write", "off"],
+    ["remote_apply", "sweep", "remote_apply"],
+  ] as const) {
+    const database = new PostgreSQL(async () => {
+      const client = await postgres.pool.connect();
+      await client.query(`SET synchronous_commit = ${session}`);
+      return client;
+    });
+    await database.transaction(purpose, async (tx) => {
+      const { rows } = await tx.query("SHOW synchronous_commit");
+      await tx.query("RESET synchronous_commit");
+      assert.equal(rows[0].synchronous_commit, expected);
+    });
+  }
 });

@@ -25,7 +25,16 @@ enum Dialect {
       return List.of(
           READ_COMMITTED,
           "SET LOCAL lock_timeout = '2s'",
-          "SET LOCAL idle_in_transaction_session_timeout = '30s'");
+          "SET LOCAL idle_in_transaction_session_timeout = '30s'",
+          // An erasure is acknowledged on this commit, so a crash must not undo it.
+          "SELECT set_config('synchronous_commit', 'local', true)"
+              + " WHERE current_setting('synchronous_commit') = 'off'");
+    }
+
+    @Override
+    boolean readsLatest(Connection tx) throws SQLException {
+      return tx.getAutoCommit()
+          || tx.getTransactionIsolation() <= Connection.TRANSACTION_READ_COMMITTED;
     }
 
     @Override
@@ -96,6 +105,12 @@ enum Dialect {
           "SET innodb_lock_wait_timeout = @cenotaph_wait, wait_timeout = @cenotaph_idle");
     }
 
+    /** The drivers give the session's isolation level, which a transaction may have overridden. */
+    @Override
+    boolean readsLatest(Connection tx) throws SQLException {
+      return tx.getAutoCommit();
+    }
+
     @Override
     String upsert() {
       return "INSERT INTO cenotaph_guard VALUES (?, 1)"
@@ -138,6 +153,9 @@ enum Dialect {
   abstract List<String> beforeSweep();
 
   abstract List<String> afterSweep();
+
+  /** Whether the connection's next plain read is sure to see every commit so far. */
+  abstract boolean readsLatest(Connection tx) throws SQLException;
 
   /** It locks a guard that is not there yet too, which SELECT FOR UPDATE would not. */
   abstract String upsert();

@@ -138,10 +138,14 @@ public final class Service implements AutoCloseable {
     return rows.database().read(tx -> read(tx, subject, judged, query));
   }
 
-  /** The same on the caller's connection, which need not be in a transaction. */
+  /**
+   * The same on the caller's connection, which need not be in a transaction. One that may have a
+   * snapshot from before an erasure asks the gate, even with a local fence.
+   */
   public <R> Reading<R> read(Connection tx, String subject, Work<@Nullable R> query)
       throws SQLException {
-    return read(tx, subject, isLocal() ? null : hubs.read(Claim.checked(subject)), query);
+    boolean byGuard = isLocal() && rows.database().dialect().readsLatest(tx);
+    return read(tx, subject, byGuard ? null : hubs.read(Claim.checked(subject)), query);
   }
 
   /** Says that a reopened subject's rows are all new, though some were not fenced. */

@@ -20,10 +20,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sweeps race with transactions that the library has joined, at each isolation level. */
@@ -118,6 +120,53 @@ class GuardRacesTest {
 
       assertThat(shop.erase(0, "other")).isTrue();
       assertThat(shop.erase(0, "busy")).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyLevel")
+  @Execution(ExecutionMode.CONCURRENT)
+  void aSnapshotFromBeforeTheSweepShowsNothing(Server server, String level) throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port());
+        Connection tx = shop.pool.getConnection()) {
+      shop.turnLocal();
+      shop.write("ann", 1);
+      tx.setAutoCommit(false);
+      begin(tx, level);
+      assertThat(shop.erase(100, "ann")).isTrue();
+      gate.generation = 2;
+
+      assertThat(shop.service.read(tx, "ann", same -> shop.count(same, "ann")))
+          .isEqualTo(new Reading<>(2, true, null));
+    }
+  }
+
+  @Test
+  void aConnectionWithNoSnapshotNeedsNoHub() throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(Server.POSTGRESQL, gate.port());
+        Connection tx = shop.pool.getConnection()) {
+      shop.turnLocal();
+      gate.down = true;
+      assertThat(shop.service.read(tx, "ann", same -> "rows").value()).isEqualTo("rows");
+      tx.setAutoCommit(false);
+      begin(tx, "READ COMMITTED");
+      assertThat(shop.service.read(tx, "ann", same -> "rows").value()).isEqualTo("rows");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"off, local", "remote_apply, remote_apply"})
+  void aSweepWaitsForTheDisk(String ofSession, String ofSweep) throws Exception {
+    try (var pool = Server.POSTGRESQL.newDatabase(1)) {
+      pool.setConnectionInitSql("SET synchronous_commit = " + ofSession);
+      Database database = Database.open(pool);
+      Work<String> setting =
+          tx -> Database.query(tx, row -> row.getString(1), "SHOW synchronous_commit").get(0);
+
+      assertThat(database.sweep(setting)).isEqualTo(ofSweep);
+      assertThat(database.write(setting)).isEqualTo(ofSession);
     }
   }
 
