@@ -278,11 +278,15 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     return count.generation() > one.tombstone() && !isNewer(one, count) ? List.of() : count.kept();
   }
 
-  /** An answer of old leaves the rows where they are, so only the tombstone's guard records it. */
+  /**
+   * An answer of old leaves the rows where they are, so only the tombstone's guard records it. A
+   * local fence sets that guard unasked, so there it counts only beside the answer.
+   */
   private boolean keepsUndatedRows(Erased one, ReadableStore.Count count, HostedStore listed) {
     return one.reopenedBefore(listed.getHosting())
         && !keptOf(one, count).isEmpty()
         && (count.generation() < one.tombstone()
+            || (guards.mayHaveSetGuards() && !names(listed.getDirectives().getOldRows(), one))
             || names(listed.getDirectives().getNewRows(), one));
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -206,6 +207,40 @@ class SweeperTest {
     listed.getDirectivesBuilder().setNewRows(Positions.of(1).toMessage());
     sweeper.sweep(targets("ann"), 10);
     assertThat(inspector().inspect(targets("ann")).get(0).getRetainedList()).isEmpty();
+  }
+
+  @Test
+  void aLocalFencesGuardIsNoAnswerAboutKeptRows() throws IOException {
+    guardKeptRowsOfAReopenedSubject();
+    assertThatThrownBy(() -> sweeper.sweep(targets("ann"), 10)).hasMessageContaining("old or new");
+
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+    sweeper.sweep(targets("ann"), 10);
+    // The authority lets an answer be acted on once, and kept rows are swept again and again.
+    refused = Set.of(1L);
+    sweeper.sweep(targets("ann"), 10);
+    assertThat(inspector().inspect(targets("ann")).get(0).getRetainedList()).hasSize(1);
+  }
+
+  @Test
+  void aLocalFenceAsksAgainAboutKeptRowsThatARestoreBrings() throws IOException {
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+    refused = Set.of(1L);
+    guardKeptRowsOfAReopenedSubject();
+    expectedToFail(
+        "guard-3",
+        () ->
+            assertThatThrownBy(() -> sweeper.sweep(targets("ann"), 10))
+                .hasMessageContaining("old or new"));
+  }
+
+  private void guardKeptRowsOfAReopenedSubject() throws IOException {
+    fence("ann", "ann");
+    join();
+    store.kept.put("ann", LEDGER);
+    listed.getDirectivesBuilder().getLocalFenceBuilder().setEpoch(2);
+    sweeper.guards().step(() -> {});
+    assertThat(store.guards).containsEntry("ann", 2L);
   }
 
   private ServiceInspector inspector() {

@@ -2,36 +2,57 @@ package dev.cenotaph.authority.requests.api;
 
 import dev.cenotaph.authority.fences.Act;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.RetainedRows;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Whether a hold would save an erased subject's kept rows. It does only if a hub deletes them all,
- * since only a hub asks first.
+ * since only a hub asks first. That is not known until every fenced store has said what it keeps.
  *
  * @param obstacle to follow the refusal, if there are rows that it could not save
  */
 record KeptRowsHold(boolean possible, String obstacle) {
   static KeptRowsHold of(View view, String subject) {
+    if (!view.subject(subject).getErased()) {
+      return new KeptRowsHold(false, "");
+    }
     List<Act> history = view.history(subject);
-    List<RetainedRows> kept =
-        view.subject(subject).getErased()
-            ? view.erasure(history.get(history.size() - 1).position())
-                .orElseThrow()
-                .getRetainedList()
-            : List.of();
+    return of(
+        view.erasure(history.get(history.size() - 1).position()).orElseThrow(),
+        store -> view.hosting(store).isPresent());
+  }
+
+  static KeptRowsHold of(Erasure erasure, Predicate<String> hosted) {
+    List<RetainedRows> kept = erasure.getRetainedList();
     List<String> beyond =
         kept.stream()
-            .filter(
-                rows -> view.hosting(rows.getStore()).isEmpty() || rows.getKept().getUntilMs() == 0)
+            .filter(rows -> !hosted.test(rows.getStore()) || rows.getKept().getUntilMs() == 0)
             .map(rows -> rows.getStore() + " (" + rows.getKept().getTable() + ")")
             .toList();
-    return new KeptRowsHold(
-        !kept.isEmpty() && beyond.isEmpty(),
-        beyond.isEmpty()
-            ? ""
-            : ". A hold could not save the kept rows of "
-                + String.join(", ", beyond)
-                + ", which no hub deletes. Have their owner keep them longer");
+    if (!beyond.isEmpty()) {
+      return new KeptRowsHold(
+          false,
+          ". A hold could not save the kept rows of "
+              + String.join(", ", beyond)
+              + ", which no hub deletes. Have their owner keep them longer");
+    }
+    List<String> unheard =
+        erasure.getPendingStoresList().stream()
+            .filter(
+                store ->
+                    erasure.getStoresOrThrow(store).getLevel().equals(StoreLevel.FENCED.text()))
+            .filter(store -> kept.stream().noneMatch(rows -> rows.getStore().equals(store)))
+            .toList();
+    if (!kept.isEmpty() && !unheard.isEmpty()) {
+      return new KeptRowsHold(
+          false,
+          ". A hold might not save every kept row, since the erasure still waits for "
+              + String.join(", ", unheard)
+              + ". Try again once they have answered");
+    }
+    return new KeptRowsHold(!kept.isEmpty(), "");
   }
 }

@@ -1,0 +1,26 @@
+# Two wrong answers about kept rows
+
+Both were found by reading, and then reproduced with two services on MariaDB.
+
+## holds-2: a hold was accepted that could not save every row
+
+While a service with undated kept rows was down, a hold on the erased subject was accepted.
+
+**Cause.** `KeptRowsHold` judged only the rows that had been reported.
+
+**Fix.** The hold is refused while a fenced store is pending and has listed no kept rows. Weaker stores list none, and a vendor may take weeks, so they are not waited for. The price is that no such hold can be placed while a fenced store is down.
+
+**Test.** `KeptRowsHoldTest`.
+
+## guard-3: a local fence's guard passed for the answer "old"
+
+A subject was reopened before a service with a local fence joined, and had only kept rows there. The store confirmed without asking about their age. Nothing was deleted.
+
+**Cause.** `Sweeper` took a guard at the tombstone for the record of that answer, and `GuardPass` sets the same guard unasked. It has to, or a stale write would pass.
+
+**Fix.** In a store that has ever had a local fence, the guard counts only if the directives also hold the answer.
+
+**Test.** `SweeperTest.aLocalFencesGuardIsNoAnswerAboutKeptRows`.
+
+**Still open.** After an answer of old, a restore may bring other kept rows, and `GuardPass` sets the guard again. The earlier answer then covers them, where the operator should be asked again. They are listed as kept, and no hub deletes them.
+Asking the authority at each sweep does not work, since it lets an answer be acted on only once. A fix needs a record of the answer that a restore takes back. `aLocalFenceAsksAgainAboutKeptRowsThatARestoreBrings` is expected to fail.
