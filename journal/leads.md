@@ -5,8 +5,9 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 
 ## After the new write path, the shared nodes and the new stores
 
-Nobody but their authors has read these features or tried to break them: marks that go ahead of a commit, borrowed values, the shared fence log and witness,
-one receipt for a hub's pass, the local fence, the Java library, retention, the monthly report, Kafka and Iceberg.
+Three testers each gave a few minutes to the new features, and reproduced eight bugs in the local fence, holds and Iceberg. So more are likely, and nobody has tried their fixes.
+They did not try replicas, search, moves, power loss or old disks with borrowed values, nor the shared fence log, the monthly report, TypeScript, or a recovery with a local fence.
+[Several changed tests are weaker](bugs/changed-tests-of-the-write-path.md) than they were. The change to `PostgresFailoverTest` and two Iceberg fixtures came after that review.
 
 The write path:
 
@@ -14,7 +15,9 @@ The write path:
 - In memory, with eleven idle cores, a quiet second's p99 is 20 to 25 ms. The first five measured seconds are three to six times worse, on cold code. Either alone breaks the gate.
 - The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.
 - Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
-- A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it. No run has been timed with purges. [Values written once](values-written-once.md) has the steps left to one way of replicating.
+- A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it. [Values written once](values-written-once.md) has the steps left to one way of replicating.
+- A short run with a purge every 20 s had four takeovers. The servers' CPU is 15% higher than before these steps, and reads are slower.
+- By reading, `SegmentIndex.cutAt` and `cutBack` can truncate a lent segment, after damage in its last frames or a loss beyond the fault model. That copy's reads and purges would then fail, and a blob backup can share the file.
 - The kernel writes pages that `WriteBehind` is holding back once they are 30 s old, in one burst.
 - A copy of three whose rows are damaged waits for an operator, though it could rebuild itself as it does for a damaged log.
 - JDK 25 without its ahead-of-time cache was no quicker in one run. The cache was not tried.
@@ -32,6 +35,7 @@ Crowded nodes and hubs:
 Services, Kafka and Iceberg:
 
 - An operator cannot export an erased subject's kept rows. One open transaction of an erased subject holds up every later acknowledgement, since guards are set in order.
+- On MySQL and MariaDB, a Java read inside a transaction asks the gate, so it fails in an outage even with a local fence. A shared lock on the guard might spare that.
 - The monthly report was not timed on a large month. The Spring starter was run only with `JdbcClient`, and not with JPA or Spring Security.
 - A Kafka erasure waits for every older record, even if its subject has none. A filter of subjects for each stretch of offsets could confirm most after seven minutes.
 - Kafka's `send` could ask about the next batch while it waits for the gate. Transactions are tested only in Java, and a cluster from `init` was not tried.

@@ -49,3 +49,28 @@ The key-value trial was built only to give an upper bound, and was to be rejecte
 
 Six more runs, of the warden and of a write's phases, lost 3 to 15 cores to the host, and had p99s of 70 to 2,591. They showed only that when cores are short,
 two thirds of a write's time on its node go to the barrier and the mark.
+
+## All the steps together
+
+These are whole runs of `main.json` for 60 s, made alternately on one machine. "Waited" is the core-seconds for which the machine waited for its host, so the first pair ranks nothing.
+
+| | p50 | p99 | Worst store's p99 | Read p99 | Complete, p99 | CPU-s a million | Bytes a write | Probe | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before, `d789f15d` | 120 | 735 | 832 | 515 | 2,709 | 96 | 2,249 | | 257 |
+| After, `6393dc55` | 55 | 698 | 786 | 417 | 1,537 | 97 | 1,624 | 49 | 313 |
+| Before | 23.8 | 316 | 323 | 41 | 1,580 | 84 | 2,204 | | 1 |
+| After | 18.8 | 279 | 287 | 67 | 830 | 98 | 1,644 | 63 | 7 |
+| Before | 25.2 | 433 | 439 | 45 | 1,028 | 85 | 2,234 | | 2 |
+| After | 14.1 | 112 | 119 | 65 | 399 | 96 | 1,624 | 15 | 2 |
+
+The bytes fell by 27%, and the tail was shorter in each pair. **The CPU rose by 15%, and reads' p99 by half.** Borrowed values cost reads, and the budget's small steps probably
+cost the kernel, but the rise was not taken apart. In the best run, 55 of the 60 seconds still had a p99 over 25 ms.
+
+On another machine, `a2878b2c` had a worst store's p99 of 410 ms in a whole run. A short run with a purge every 20 s had 634 ms, 1,975 bytes a write and **four takeovers**.
+It had no run of the earlier code beside it. In memory it had a p50 of 10.1 and a p99 of 35.
+
+## What stands in the way
+
+1. **The floor.** With no disk and nine idle cores, a warm second's p99 is 18 to 29 ms. That is the clients' beat, the gaps between rounds, and waits for a core.
+2. **Cold code.** The first seconds of erasures, and the large subject's, are two to ten times worse. The compilers take over three cores for the whole minute.
+3. **The disk.** Its own syncs had a p99 of 15 and 63 ms in the two quiet runs, at 325 MB/s.
