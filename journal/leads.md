@@ -29,6 +29,7 @@ Crowded nodes and hubs:
 - Each copy has its own block cache, memtables and feed windows, and nothing bounds their sum on a node of 200 busy copies.
 - Logs share 32 threads. With 400 shards on one saturated disk there were 189 takeovers, of which a killed node explains about 67.
 - A replica needs one node for each shard, so 405 shards took 251 processes.
+- A [gap between a hub's passes](alternatives/gap-between-passes.patch) should cut its 4.4 cores at 300 erasures a second, and has not been timed.
 - On a busy machine `PassPace` stays at two turns, and a burst of 917 erasures a second drained at about 660.
 - After `archive off`, every recovery needs `--archive` or `--no-archive`, for good. Bundles from before the archive was first set do not name it.
 

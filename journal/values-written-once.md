@@ -95,7 +95,7 @@ because RocksDB's Java API has no compaction filter, and an ingested file would 
 
 We first rejected this for that reason. Two things changed the decision.
 
-- On the steady machine a trial was the only run with no slow spell on the disk. It took the product from just over the disk's limit to just under it.
+- On a quiet machine one trial was the only run with no slow spell on the disk. It took the product from just over the disk's limit to just under it.
 - The trial's worst costs came from having no bound. An hour of one of `main.json`'s shards is 22 GB, and reading that at random from a cold disk would miss the purge's deadline. Overwritten values would also pile up in a store with no erasures.
 
 So a copy borrows at most 256 segments, or about 2 GiB, and then writes its values as before until the next purge. That is five minutes of a `main.json` ledger shard at 200,000 writes/s.

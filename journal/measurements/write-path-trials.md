@@ -64,7 +64,7 @@ These are whole runs of `main.json` for 60 s, made alternately on one machine. "
 | After | 14.1 | 112 | 119 | 65 | 399 | 96 | 1,624 | 15 | 2 |
 
 The bytes fell by 27%, and the tail was shorter in each pair. **The CPU rose by 15%, and reads' p99 by half.** Borrowed values cost reads, and the budget's small steps probably
-cost the kernel, but the rise was not taken apart. In the best run, 55 of the 60 seconds still had a p99 over 25 ms.
+cost the kernel, but the rise was not taken apart. In the best run, 54 of the 60 seconds still had a p99 over 25 ms.
 
 On another machine, `a2878b2c` had a worst store's p99 of 410 ms in a whole run. A short run with a purge every 20 s had 634 ms, 1,975 bytes a write and **four takeovers**.
 It had no run of the earlier code beside it. In memory it had a p50 of 10.1 and a p99 of 35.
