@@ -1,7 +1,12 @@
-# An answer is dated too early
+# An answer was dated too early
 
-Open. `test_a_withdrawn_confirmation_dates_no_answer` in `sdk/python/tests/test_tables.py` is expected to fail.
+A store confirmed, and then withdrew that, as for an unlisted table. Then the last store confirmed. The erasure was partial throughout, yet `first_answered_at` had that last time, and the monthly report went by it. `first_completed_at` and `late` used the same time.
 
-A store confirms, and then withdraws that, as for an unlisted table. Then the last store confirms. The erasure is partial throughout, yet `first_answered_at` has that last time, and the monthly report goes by it. `first_completed_at` and `late` use the same time.
+**Cause.** `Completion.firstCompletedAtMs` took each store's first confirmation, and allowed only for lapses. A withdrawal recorded when it began, but only the latest confirmation after it was stored, and that moves.
 
-`Completion.firstCompletedAtMs` takes each store's first confirmation, and allows only for lapses. A withdrawal records when it began, but only the latest confirmation after it is stored, and that moves. The fix is to store when each withdrawal first ended, and treat it as a lapse.
+**Fix.** From level 6 each withdrawal records when it first ended, and counts as a gap, like a lapse. A withdrawal of many erasures ends in ranges, one record for each receipt's range. A set in memory says which erasures have had one, so the others cost no read.
+Keeping one list of times for each range was rejected on paper, since every withdrawal would rewrite all ranges.
+
+A withdrawal that began below level 6 dates nothing, so no date that 0.5.0 gave moves. An erasure keeps only its latest 100 withdrawals for failing sweeps.
+
+**Test.** `test_a_withdrawn_confirmation_dates_no_answer`, which also withdraws a second time and requires the same date.

@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections.abc import Collection, Sequence
+from datetime import datetime, timezone
 from typing import Any
 
 import pytest
@@ -111,7 +112,6 @@ def test_no_erasure_completes_beside_an_unlisted_table(
         assert cluster.authority.wait(erasure).state == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dates-1")
 def test_a_withdrawn_confirmation_dates_no_answer(
     new_database: NewDatabase, cluster: RunningCluster
 ) -> None:
@@ -128,6 +128,17 @@ def test_a_withdrawn_confirmation_dates_no_answer(
             cluster.run("store", "resume", "jobs")
         soon(lambda: cluster.authority.erasure(erasure).pending_stores == [name])
         assert cluster.authority.erasure(erasure).details["first_answered_at"] is None
+
+        def answered_after(statement: str, pending: list[str]) -> object:
+            execute(shop, statement)
+            soon(lambda: cluster.authority.erasure(erasure).pending_stores == pending)
+            return cluster.authority.erasure(erasure).details["first_answered_at"]
+
+        mended = datetime.now(timezone.utc)
+        first = answered_after("DROP TABLE letters", [])
+        assert datetime.fromisoformat(str(first).replace("Z", "+00:00")) >= mended
+        assert answered_after("CREATE TABLE letters (sent_to TEXT)", [name]) == first
+        assert answered_after("DROP TABLE letters", []) == first
 
 
 @EVERY_KIND

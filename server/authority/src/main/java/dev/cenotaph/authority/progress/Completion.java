@@ -187,7 +187,7 @@ public final class Completion {
       return false;
     }
     long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
-    return afterLapses(asked, endedAtMs) <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
+    return afterGaps(asked, endedAtMs) <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
   }
 
   private List<Stamp> findUndoings() {
@@ -221,8 +221,8 @@ public final class Completion {
     for (int stores = withoutLateStores(duties).size(); ; stores++) {
       List<Duty> asked = duties.subList(0, stores);
       long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
-      long atMs = afterLapses(asked, endedAtMs);
-      // A lapse can have kept the erasure open until the next store was registered.
+      long atMs = afterGaps(asked, endedAtMs);
+      // A gap can have kept the erasure open until the next store was registered.
       if (atMs == endedAtMs
           || stores == duties.size()
           || atMs <= duties.get(stores).store().getRegistered().getIntent().getAtMs()) {
@@ -287,18 +287,17 @@ public final class Completion {
         : retiredAtMs(duty);
   }
 
-  /** The first time, from one on, at which none of these stores had an open lapse. */
-  private long afterLapses(List<Duty> duties, long fromMs) {
+  /** The first time, from one on, at which none of these stores had an open lapse or withdrawal. */
+  private long afterGaps(List<Duty> duties, long fromMs) {
     long atMs = fromMs;
     for (Duty duty : duties) {
-      for (Lapse lapse : duty.copies.lapses()) {
-        long closedAtMs = Math.max(lapse.getVerifiedAgainAtMs(), lapse.getWrittenOffAtMs());
-        if (lapse.getFoundAtMs() < fromMs) {
-          atMs = Math.max(atMs, closedAtMs == 0 ? retiredAtMs(duty) : closedAtMs);
+      for (ResponsibleCopies.Gap gap : duty.copies.gaps()) {
+        if (gap.fromMs() < fromMs) {
+          atMs = Math.max(atMs, gap.untilMs() == 0 ? retiredAtMs(duty) : gap.untilMs());
         }
       }
     }
-    return atMs == fromMs ? atMs : afterLapses(duties, atMs);
+    return atMs == fromMs ? atMs : afterGaps(duties, atMs);
   }
 
   private static long retiredAtMs(Duty duty) {

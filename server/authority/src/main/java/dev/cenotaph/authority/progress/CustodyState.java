@@ -13,6 +13,7 @@ public record CustodyState(
     Positions lapsed,
     Positions doubted,
     Positions everLapsed,
+    Positions everWithdrawn,
     Positions purged) {
   static CustodyState of(NodeCustody record) {
     return new CustodyState(
@@ -20,6 +21,7 @@ public record CustodyState(
         Positions.from(record.getLapsed()),
         Positions.from(record.getDoubted()).plus(Positions.from(record.getWithdrawn())),
         Positions.from(record.getEverLapsed()),
+        Positions.from(record.getEverWithdrawn()),
         Positions.from(record.getPurged()));
   }
 

@@ -16,6 +16,7 @@ import dev.cenotaph.authority.stores.StoreCopies;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.FaultReport;
 import dev.cenotaph.protocol.v1.Finding;
@@ -30,6 +31,7 @@ import dev.cenotaph.protocol.v1.Withdrawal;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Applies what stores say beyond a count: kept rows, coverage, other spellings and faults, and the
@@ -48,6 +50,7 @@ public final class InspectionLedger {
   private final DirectiveLedger orders;
   private final AlertLedger alerts;
   private final Events events;
+  private final BooleanSupplier datesWithdrawals;
 
   public InspectionLedger(
       ProgressTable progress, FenceLog log, DirectiveLedger orders, ControlLedger controls) {
@@ -57,6 +60,7 @@ public final class InspectionLedger {
     records = progress.inspections();
     alerts = controls.alerts();
     events = controls.events();
+    datesWithdrawals = () -> controls.levels().saved().getLevel() >= Levels.OF_0_6;
   }
 
   /** Ends the withdrawals among the positions that a receipt confirms. */
@@ -65,6 +69,10 @@ public final class InspectionLedger {
     Positions mended = withdrawn.intersect(verified);
     if (mended.isEmpty()) {
       return node;
+    }
+    Positions dated = mended.intersect(node.kept().everWithdrawn());
+    if (!dated.isEmpty()) {
+      records.endWithdrawals(member.number(), dated, atMs);
     }
     // If the store names its tables, they follow in the same receipt.
     records.putVerified(member.number(), mended, atMs, 0);
@@ -288,13 +296,7 @@ public final class InspectionLedger {
                   .setStore(member.store().getStore())
                   .putDetails("why", why));
       records.putWithdrawal(
-          member.number(),
-          number,
-          Withdrawal.newBuilder()
-              .setAtMs(atMs)
-              .setWhy(why)
-              .setPositions(fresh.toMessage())
-              .build());
+          member.number(), number, withdrawal(why, atMs).setPositions(fresh.toMessage()).build());
     }
   }
 
@@ -303,9 +305,7 @@ public final class InspectionLedger {
     for (long position : withdraw(node, positions, atMs, next).stream().toArray()) {
       String why = progress.totals(member.number(), position).getLastError();
       Leftovers.Builder left = records.leftovers(member.number(), position).toBuilder();
-      if (left.addWithdrawals(Withdrawal.newBuilder().setAtMs(atMs).setWhy(why))
-              .getWithdrawalsCount()
-          > WITHDRAWALS_LISTED) {
+      if (left.addWithdrawals(withdrawal(why, atMs)).getWithdrawalsCount() > WITHDRAWALS_LISTED) {
         left.removeWithdrawals(0);
       }
       records.put(member.number(), position, left.build());
@@ -316,12 +316,22 @@ public final class InspectionLedger {
     return node.keeping(next);
   }
 
+  private Withdrawal.Builder withdrawal(String why, long atMs) {
+    return Withdrawal.newBuilder()
+        .setAtMs(atMs)
+        .setWhy(why)
+        .setEndedAtMs(datesWithdrawals.getAsBoolean() ? InspectionRecords.OPEN : 0);
+  }
+
   /** Gives those of the positions that had been confirmed and not yet withdrawn. */
-  private static Positions withdraw(
+  private Positions withdraw(
       NodeState node, Positions positions, long atMs, NodeCustody.Builder next) {
     Positions before = Positions.from(next.getWithdrawn());
     Positions fresh = positions.intersect(node.progress()).minus(before);
     next.setWithdrawn(before.plus(fresh).toMessage());
+    if (datesWithdrawals.getAsBoolean() && !fresh.isEmpty()) {
+      next.setEverWithdrawn(node.kept().everWithdrawn().plus(fresh).toMessage());
+    }
     unpurge(node, fresh, atMs, next);
     CustodyLedger.soilPasses(next, fresh);
     return fresh;

@@ -18,7 +18,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
@@ -45,6 +47,12 @@ public final class InspectionRecords {
   private static final byte COVERAGE = 't';
   private static final byte VERIFIED = 'g';
   private static final byte WITHDRAWAL = 'w';
+
+  /** For each withdrawal of many erasures, the ranges in which they were confirmed again. */
+  private static final byte WITHDRAWAL_ENDED = 'W';
+
+  /** The end of a withdrawal that has none yet. */
+  static final long OPEN = Long.MAX_VALUE;
 
   private final Table table;
   private final ProgressTable records;
@@ -204,18 +212,79 @@ public final class InspectionRecords {
     if (coverage.getTablesCount() > 0) {
       account.setCoverage(coverage);
     }
+    account.getLeftoversBuilder().clearWithdrawals().addAllWithdrawals(withdrawals(node, position));
+    return account;
+  }
+
+  /** The erasure's own, and those that it shares with others. */
+  List<Withdrawal> withdrawals(int node, long position) {
+    List<Withdrawal> found = new ArrayList<>(leftovers(node, position).getWithdrawalsList());
+    sharedWithdrawals(node)
+        .forEach(
+            (number, shared) -> {
+              if (Positions.from(shared.getPositions()).contains(position)) {
+                Withdrawal.Builder own = shared.toBuilder().clearPositions();
+                if (shared.getEndedAtMs() == OPEN) {
+                  own.setEndedAtMs(endedAtMs(node, number, position));
+                }
+                found.add(own.build());
+              }
+            });
+    return found;
+  }
+
+  /** Dates the end of each position's latest withdrawal, which is the only one that can be open. */
+  void endWithdrawals(int node, Positions mended, long atMs) {
+    LongStream.Builder own = LongStream.builder();
+    for (long position : withLeftovers(node, mended)) {
+      Leftovers.Builder left = leftovers(node, position).toBuilder();
+      int latest = left.getWithdrawalsCount() - 1;
+      if (latest >= 0 && left.getWithdrawals(latest).getEndedAtMs() == OPEN) {
+        left.getWithdrawalsBuilder(latest).setEndedAtMs(atMs);
+        put(node, position, left.build());
+        own.add(position);
+      }
+    }
+    Positions rest = mended.minus(Positions.of(own.build().toArray()));
+    for (var shared : sharedWithdrawals(node).descendingMap().entrySet()) {
+      Positions ended = rest.intersect(Positions.from(shared.getValue().getPositions()));
+      ended.forEachRange(
+          (first, last) ->
+              table.put(
+                  endedKey(node, shared.getKey(), last),
+                  Reverification.newBuilder().setFirst(first).setAtMs(atMs).build().toByteArray()));
+      rest = rest.minus(ended);
+    }
+  }
+
+  private long endedAtMs(int node, long number, long position) {
+    byte[] from = endedKey(node, number, position);
+    int prefix = from.length - Long.BYTES;
+    long[] atMs = {OPEN};
+    table.scan(
+        from,
+        (key, value) -> {
+          if (key.length == from.length && Arrays.equals(key, 0, prefix, from, 0, prefix)) {
+            Reverification range = Io.call(() -> Reverification.parseFrom(value));
+            atMs[0] = range.getFirst() <= position ? range.getAtMs() : OPEN;
+          }
+          return false;
+        });
+    return atMs[0];
+  }
+
+  private static byte[] endedKey(int node, long number, long last) {
+    return Bytes.concat(ProgressTable.key(WITHDRAWAL_ENDED, node, number), Longs.toByteArray(last));
+  }
+
+  private NavigableMap<Long, Withdrawal> sharedWithdrawals(int node) {
+    NavigableMap<Long, Withdrawal> all = new TreeMap<>();
     records.scan(
         WITHDRAWAL,
         node,
         0,
-        (number, value) -> {
-          Withdrawal withdrawal = Io.call(() -> Withdrawal.parseFrom(value));
-          if (Positions.from(withdrawal.getPositions()).contains(position)) {
-            account.getLeftoversBuilder().addWithdrawals(withdrawal.toBuilder().clearPositions());
-          }
-          return true;
-        });
-    return account;
+        (number, value) -> all.put(number, Io.call(() -> Withdrawal.parseFrom(value))) == null);
+    return all;
   }
 
   /** Empty if no range holds the position. */

@@ -4,6 +4,8 @@ import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.stores.Registry.Member;
 import dev.cenotaph.authority.stores.StoreCopies;
 import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.Withdrawal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -121,6 +123,39 @@ public record ResponsibleCopies(
     return state(member).kept().everLapsed().contains(position)
         ? records.custody().lapses(member.number(), position)
         : List.of();
+  }
+
+  /**
+   * A time in which a copy's confirmation did not stand.
+   *
+   * @param untilMs 0 while it lasts
+   */
+  record Gap(long fromMs, long untilMs) {}
+
+  /** The lapses, and the withdrawals by any copy of the store. */
+  List<Gap> gaps() {
+    List<Gap> gaps = new ArrayList<>();
+    for (Lapse lapse : lapses()) {
+      gaps.add(
+          new Gap(
+              lapse.getFoundAtMs(),
+              Math.max(lapse.getVerifiedAgainAtMs(), lapse.getWrittenOffAtMs())));
+    }
+    for (Member member : copies.all()) {
+      if (state(member).kept().everWithdrawn().contains(position)) {
+        long writtenOffAtMs = member.copy().getWrittenOff().getStamp().getIntent().getAtMs();
+        for (Withdrawal one : records.inspections().withdrawals(member.number(), position)) {
+          long endedAtMs = one.getEndedAtMs();
+          if (endedAtMs != 0) {
+            gaps.add(
+                new Gap(
+                    one.getAtMs(),
+                    endedAtMs == InspectionRecords.OPEN ? writtenOffAtMs : endedAtMs));
+          }
+        }
+      }
+    }
+    return gaps;
   }
 
   /**
