@@ -18,9 +18,8 @@ A subject was reopened before a service with a local fence joined, and had only 
 
 **Cause.** `Sweeper` took a guard at the tombstone for the record of that answer, and `GuardPass` sets the same guard unasked. It has to, or a stale write would pass.
 
-**Fix.** In a store that has ever had a local fence, the guard counts only if the directives also hold the answer.
+**A first fix failed.** It let the guard count only while the directives also held the answer. But a restore may bring other kept rows, `GuardPass` sets the guard again, and the earlier answer then covered them. Asking the authority at each sweep does not work, since it lets an answer be acted on only once.
 
-**Test.** `SweeperTest.aLocalFencesGuardIsNoAnswerAboutKeptRows`.
+**Fix.** The hub saves the answer in the service's database, beside its progress, so a restore takes it back. No guard stands for an answer any more. The progress alone could not serve, since a store may confirm before it declares a kept table. A hub of 0.5.0 drops the new field, and the operator is then asked again.
 
-**Still open.** After an answer of old, a restore may bring other kept rows, and `GuardPass` sets the guard again. The earlier answer then covers them, where the operator should be asked again. They are listed as kept, and no hub deletes them.
-Asking the authority at each sweep does not work, since it lets an answer be acted on only once. A fix needs a record of the answer that a restore takes back. `aLocalFenceAsksAgainAboutKeptRowsThatARestoreBrings` is expected to fail.
+**Tests.** `SweeperTest.aLocalFencesGuardIsNoAnswerAboutKeptRows` and `aLocalFenceAsksAgainAboutKeptRowsThatARestoreBrings`.

@@ -39,11 +39,6 @@ final class GuardPass {
     this.preparation = preparation;
   }
 
-  /** Whether the store has ever been told to have a local fence. */
-  boolean mayHaveSetGuards() {
-    return Math.max(epoch(), order().getEpoch()) > FenceModes.FIRST_EPOCH;
-  }
-
   /** It never blocks. */
   boolean hasWork() {
     LocalFence order = order();

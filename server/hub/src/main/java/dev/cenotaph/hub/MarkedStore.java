@@ -8,11 +8,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.v1.GuardedProgress;
 import dev.cenotaph.protocol.v1.PositionSet;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,13 +114,34 @@ final class MarkedStore {
 
   synchronized Positions progress() throws StoreFailure {
     requireHeld();
-    return decode(progress);
+    return confirmedIn(decode(progress));
+  }
+
+  /** The erasures for which an answer of old was given about this very data. */
+  synchronized Positions calledOld() throws StoreFailure {
+    return Positions.from(decode(progress).getCalledOld());
+  }
+
+  /** The answer is saved beside the rows, so a restore that brings others takes it back. */
+  synchronized void callOld(long position) throws StoreFailure {
+    change(
+        saved ->
+            saved.setCalledOld(
+                Positions.from(saved.getCalledOld()).plus(Positions.of(position)).toMessage()));
   }
 
   /** Each sweep is durable when it returns, so progress that has not changed needs no call. */
   synchronized void save(Positions next) throws StoreFailure {
+    change(saved -> saved.clearBounds().addAllBounds(next.toMessage().getBoundsList()));
+  }
+
+  private void change(UnaryOperator<GuardedProgress.Builder> edit) throws StoreFailure {
     requireHeld();
-    String text = PROGRESS_FORMAT + BaseEncoding.base64Url().encode(next.toMessage().toByteArray());
+    if (doubtful != null) {
+      check();
+    }
+    byte[] next = edit.apply(decode(progress).toBuilder()).build().toByteArray();
+    String text = PROGRESS_FORMAT + BaseEncoding.base64Url().encode(next);
     if (!text.equals(progress) || doubtful != null) {
       send(text, 1, List.of());
     }
@@ -186,15 +209,23 @@ final class MarkedStore {
         : 0;
   }
 
-  private static Positions decode(String progress) throws StoreFailure {
+  private static Positions confirmedIn(GuardedProgress saved) {
+    return Positions.from(PositionSet.newBuilder().addAllBounds(saved.getBoundsList()).build());
+  }
+
+  private static GuardedProgress decode(String progress) throws StoreFailure {
     if (progress.isEmpty()) {
-      return Positions.NONE;
+      return GuardedProgress.getDefaultInstance();
     }
     try {
       checkArgument(progress.startsWith(PROGRESS_FORMAT));
-      return Positions.from(
-          PositionSet.parseFrom(
-              BaseEncoding.base64Url().decode(progress.substring(PROGRESS_FORMAT.length()))));
+      GuardedProgress saved =
+          GuardedProgress.parseFrom(
+              BaseEncoding.base64Url().decode(progress.substring(PROGRESS_FORMAT.length())));
+      // These throw on malformed ranges.
+      confirmedIn(saved);
+      Positions.from(saved.getCalledOld());
+      return saved;
     } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
       throw new StoreFailure("the store's progress is not what a hub of this release has saved");
     }

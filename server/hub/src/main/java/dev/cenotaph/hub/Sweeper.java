@@ -207,6 +207,9 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
         continue;
       }
       if (!one.reopenedBefore(hosting) || turns.mayDelete(one, setting)) {
+        if (one.reopenedBefore(hosting)) {
+          store.callOld(one.position());
+        }
         old.add(new GuardedStore.Target(one.subject(), one.tombstone()));
       } else if (names(listed.getDirectives().getNewRows(), one)
           && turns.refused(List.of(one)).isEmpty()) {
@@ -278,15 +281,12 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     return count.generation() > one.tombstone() && !isNewer(one, count) ? List.of() : count.kept();
   }
 
-  /**
-   * An answer of old leaves the rows where they are, so only the tombstone's guard records it. A
-   * local fence sets that guard unasked, so there it counts only beside the answer.
-   */
-  private boolean keepsUndatedRows(Erased one, ReadableStore.Count count, HostedStore listed) {
+  /** An answer of old leaves kept rows where they are, and a later one of new overrules it. */
+  private boolean keepsUndatedRows(Erased one, ReadableStore.Count count, HostedStore listed)
+      throws StoreFailure {
     return one.reopenedBefore(listed.getHosting())
         && !keptOf(one, count).isEmpty()
-        && (count.generation() < one.tombstone()
-            || (guards.mayHaveSetGuards() && !names(listed.getDirectives().getOldRows(), one))
+        && (!store.calledOld().contains(one.position())
             || names(listed.getDirectives().getNewRows(), one));
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.hub;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +51,10 @@ class SweeperTest {
             store::opened,
             new Breaker(() -> 0),
             new Breaker(() -> 0));
+    takeOver();
+  }
+
+  private void takeOver() throws IOException {
     sweeper = new Sweeper(setting, new MarkedStore(store::opened));
     sweeper.shutOutEarlierWriters();
     sweeper.announceWith(calls -> refused);
@@ -225,13 +228,19 @@ class SweeperTest {
   @Test
   void aLocalFenceAsksAgainAboutKeptRowsThatARestoreBrings() throws IOException {
     listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
-    refused = Set.of(1L);
     guardKeptRowsOfAReopenedSubject();
-    expectedToFail(
-        "guard-3",
-        () ->
-            assertThatThrownBy(() -> sweeper.sweep(targets("ann"), 10))
-                .hasMessageContaining("old or new"));
+    GuardedStore.State backup = store.state;
+    sweeper.sweep(targets("ann"), 10);
+    sweeper.commit(Positions.of(1));
+    refused = Set.of(1L);
+    takeOver();
+    assertThat(sweeper.progress()).isEqualTo(Positions.of(1));
+    sweeper.sweep(targets("ann"), 10);
+
+    store.state = backup;
+    takeOver();
+    assertThat(store.guards).containsEntry("ann", 2L);
+    assertThatThrownBy(() -> sweeper.sweep(targets("ann"), 10)).hasMessageContaining("old or new");
   }
 
   private void guardKeptRowsOfAReopenedSubject() throws IOException {
