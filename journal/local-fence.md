@@ -77,4 +77,4 @@ The gap to that was not profiled. A transaction with more work of its own loses 
 
 The libraries took any final status for a receipt. That was harmless while they handed refusals in only just after a verdict. In the background, a revoked token's 401 would have deleted them, so they now stay until a hub takes them.
 
-A hand-in is repeated when its answer is late, and a hub cannot tell the repeat. On a very busy machine, a test's three refusals were each recorded twice while the cluster started. That overstates a count and loses nothing. Sending each row's id for the audit log to deduplicate would end it.
+A hand-in is repeated when its answer is late, so [each refusal has an id](bugs/refusals-1-a-refusal-is-audited-twice.md).

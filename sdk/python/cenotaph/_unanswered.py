@@ -42,7 +42,7 @@ class Unanswered:
         self._next_look = time.monotonic() + _LOOK_EVERY_S
         try:
             if taken := self._take():
-                recorded = self._gate.record(list(taken.values()))
+                recorded = self._gate.record(list(taken.values()), list(taken))
                 self._settle(list(taken), recorded)
                 return recorded
         except Exception:

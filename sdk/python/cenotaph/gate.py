@@ -2,6 +2,7 @@
 
 import random
 import time
+import uuid
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -43,7 +44,7 @@ def _undated(verdict: Mapping[str, object]) -> bool:
     return verdict.get("undated") is not False
 
 
-def _claims(writes: Sequence[tuple[str, int]]) -> list[object]:
+def _claims(writes: Sequence[tuple[str, int]]) -> list[dict[str, object]]:
     return [{"subject": checked(s), "generation": g} for s, g in writes]
 
 
@@ -64,7 +65,7 @@ class Gate:
         self._hasty = Transport(token, ca_pem, _HASTE_S)
         self._rest_until = float("-inf")
         self._merging = Merging(partial(self._transport.call, lambda failed: urls))
-        self._unanswered: deque[tuple[str, int]] = deque(maxlen=_MOST_UNANSWERED)
+        self._unanswered: deque[tuple[str, tuple[str, int]]] = deque(maxlen=_MOST_UNANSWERED)
 
     def judge(
         self,
@@ -118,7 +119,7 @@ class Gate:
         # A hub would refuse a whole batch for one malformed generation.
         sound = [(s, g) for s, g in writes if type(g) is int and 0 <= g < 2**63]
         if sound and not (keep and keep(sound)):
-            self._unanswered.extend(sound)
+            self._unanswered.extend((uuid.uuid4().hex, write) for write in sound)
 
     def has_reopened(self, subject: str) -> bool:
         """False also if no hub says within a second. Then none is asked for a while."""
@@ -138,20 +139,28 @@ class Gate:
         answer = self._transport.once(self._hubs, request).json()
         return answer["vouched"] is True, answer["needs"]
 
-    def record(self, writes: Sequence[tuple[str, int]]) -> bool:
-        """Puts writes that got no verdict on record, in one try, since a caller waits."""
-        request = Request.post(f"{self._path}?unanswered=true", {"writes": _claims(writes)})
+    def record(self, writes: Sequence[tuple[str, int]], ids: Sequence[str] = ()) -> bool:
+        """Puts writes that got no verdict on record, in one try, since a caller waits.
+
+        With a unique id for each, a write is audited once however often it is sent.
+        """
+        claims = _claims(writes)
+        for claim, key in zip(claims, ids, strict=False):
+            claim["id"] = key
+        request = Request.post(f"{self._path}?unanswered=true", {"writes": claims})
         try:
-            # A malformed batch would never pass, and would hold up the others.
-            return self._transport.once(self._hubs, request).status in (200, 400)
+            status = self._transport.once(self._hubs, request).status
         except Unavailable:
             return False
+        # A hub of 0.5.0 takes no ids. A malformed batch would never pass, and would hold up others.
+        return self.record(writes) if status == 400 and ids else status in (200, 400)
 
     def hand_in(self) -> None:
         """Puts the writes that wait in memory on record, if a hub answers."""
-        writes: list[tuple[str, int]] = []
+        late: dict[str, tuple[str, int]] = {}
         with suppress(IndexError):
-            while len(writes) < _MOST_UNANSWERED:
-                writes.append(self._unanswered.popleft())
-        if writes and not self.record(writes):
-            self._unanswered.extend(writes)
+            while len(late) < _MOST_UNANSWERED:
+                key, write = self._unanswered.popleft()
+                late[key] = write
+        if late and not self.record(list(late.values()), list(late)):
+            self._unanswered.extend(late.items())

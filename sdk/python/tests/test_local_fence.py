@@ -43,10 +43,9 @@ def mode(cluster: RunningCluster, name: str) -> Any:
     return next(s for s in call(cluster, "/v1/stores")[1]["items"] if s["name"] == name)["fence"]
 
 
-def refusers(cluster: RunningCluster, subject: str) -> set[str]:
-    """A refusal is handed in again if a hub's answer comes late, so it may be on record twice."""
+def refusers(cluster: RunningCluster, subject: str) -> list[str]:
     events = call(cluster, f"/v1/audit?subject={subject}")[1]["items"]
-    return {event["store"] for event in events if event["type"] == "write_refused"}
+    return sorted(event["store"] for event in events if event["type"] == "write_refused")
 
 
 def test_no_service_needs_a_hub_or_the_authority(
@@ -85,10 +84,9 @@ def test_no_service_needs_a_hub_or_the_authority(
                     shop.write(erased)
             with pytest.raises(cenotaph.Refused, match="stale_generation"):
                 shop.write(cy)
-    soon(lambda: refusers(cluster, ann) == names)
+    soon(lambda: refusers(cluster, ann) == sorted(names))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals-1")
 def test_a_refusal_is_audited_once_though_an_answer_is_lost(
     new_database: NewDatabase, cluster: RunningCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -96,8 +94,8 @@ def test_a_refusal_is_audited_once_though_an_answer_is_lost(
     gate, sent = cluster.app.gate(name), []
     record = gate.record
 
-    def lose_first_answer(writes: Any) -> bool:
-        sent.append(record(writes))
+    def lose_first_answer(*batch: Any) -> bool:
+        sent.append(record(*batch))
         return len(sent) > 1 and sent[-1]
 
     monkeypatch.setattr(gate, "record", lose_first_answer)
@@ -108,8 +106,10 @@ def test_a_refusal_is_audited_once_though_an_answer_is_lost(
         with pytest.raises(cenotaph.Refused):
             shop.write(ann)
         soon(lambda: sent.count(True) == 2)
-        events = call(cluster, f"/v1/audit?subject={ann}")[1]["items"]
-        assert sum(event["type"] == "write_refused" for event in events) == 1
+        assert refusers(cluster, ann) == [name]
+        with pytest.raises(cenotaph.Refused):
+            shop.write(ann)
+        soon(lambda: refusers(cluster, ann) == [name, name])
 
 
 def test_a_refusal_stays_saved_while_the_hubs_reject_the_token(cluster: RunningCluster) -> None:

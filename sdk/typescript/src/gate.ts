@@ -38,13 +38,16 @@ export interface Answer {
 
 type Keep = (writes: readonly Claim[]) => Promise<boolean>;
 
+/** A refused write. With a unique `id` it is audited once, however often it is handed in. */
+type Refusal = Claim & { id?: string };
+
 /** Asks whichever hub answers. No answer may be kept for a later write or read. */
 export class Gate {
   readonly #path: string;
   readonly #hubs: string[];
   readonly #transport: Transport;
   readonly #merging = new Merging((request) => this.#transport.call(() => this.#hubs, request));
-  #unanswered: Claim[] = [];
+  #unanswered: Refusal[] = [];
   #restUntil = 0;
 
   constructor(
@@ -96,9 +99,13 @@ export class Gate {
   }
 
   /** Puts writes that got no verdict on record. */
-  async record(writes: readonly Claim[]): Promise<void> {
+  async record(writes: readonly Refusal[]): Promise<void> {
     const request = post(`${this.#path}?unanswered=true`, { writes });
     const response = await this.#transport.call(() => this.#hubs, request);
+    if (response.status === 400 && writes.some((one) => one.id)) {
+      // A hub of 0.5.0 takes no ids.
+      return this.record(writes.map(({ subject, generation }) => ({ subject, generation })));
+    }
     // A malformed batch would never pass, and would hold up the others.
     if (response.status !== 400) response.ok();
   }
@@ -117,7 +124,9 @@ export class Gate {
     const sound = writes.filter(
       (one) => Number.isSafeInteger(one.generation) && one.generation >= 0,
     );
-    if (sound.length > 0 && !(await keep?.(sound))) this.#remember(sound);
+    if (sound.length > 0 && !(await keep?.(sound))) {
+      this.#remember(sound.map((one) => ({ ...one, id: crypto.randomUUID() })));
+    }
   }
 
   /** False also if no hub says within a second. Then none is asked for a while. */
@@ -142,7 +151,7 @@ export class Gate {
     return { vouched: answer.vouched === true, needs: answer.needs };
   }
 
-  #remember(writes: Claim[]): void {
+  #remember(writes: Refusal[]): void {
     this.#unanswered = this.#unanswered.concat(writes).slice(-MOST_UNANSWERED);
   }
 

@@ -53,7 +53,11 @@ export class Unanswered {
       const ids = rows.map((row) => row.id);
       try {
         await this.gate.record(
-          rows.map((row) => ({ subject: String(row.subject), generation: Number(row.generation) })),
+          rows.map((row) => ({
+            id: String(row.id),
+            subject: String(row.subject),
+            generation: Number(row.generation),
+          })),
         );
       } catch {
         await this.#query("UPDATE cenotaph_unanswered SET taken_until = 0 WHERE id = ANY($1)", ids);

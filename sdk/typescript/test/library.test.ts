@@ -218,7 +218,9 @@ test("a write that got no verdict is handed in once a hub answers", async () => 
       ),
     ),
   );
-  assert.deepEqual(handedIn, { writes: [claim] });
+  const id = (handedIn as { writes: { id: string }[] }).writes[0]!.id;
+  assert.match(id, /^[0-9a-f-]{36}$/);
+  assert.deepEqual(handedIn, { writes: [{ ...claim, id }] });
 });
 
 /** A hub that accepts everything at one generation, and notes the writes that are handed in. */

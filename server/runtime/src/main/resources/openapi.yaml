@@ -1494,6 +1494,7 @@ paths:
                     properties:
                       subject: {type: string}
                       generation: {type: integer, minimum: 0}
+                      id: {type: string, maxLength: 64, description: "Only with `unanswered`: a unique name for the refusal, which is then audited once however often it is sent"}
                 reads: {type: array, items: {type: string}}
       responses:
         "200":

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The gate's bodies. A field that is missing is read in the way that shows and deletes least. */
 final class GateJson {
@@ -24,6 +26,12 @@ final class GateJson {
   private GateJson() {}
 
   static byte[] request(List<Write> writes, List<String> reads) {
+    return request(writes, List.of(), reads);
+  }
+
+  /** There is an id for each write, or for none. */
+  static byte[] request(List<Write> writes, List<String> ids, List<String> reads) {
+    Iterator<String> id = ids.iterator();
     var bytes = new ByteArrayOutputStream(BYTES_EACH * (1 + writes.size() + reads.size()));
     try (JsonGenerator out = JSON.createGenerator(bytes)) {
       out.writeStartObject();
@@ -32,6 +40,9 @@ final class GateJson {
         out.writeStartObject();
         out.writeStringField("subject", write.subject());
         out.writeNumberField("generation", write.generation());
+        if (id.hasNext()) {
+          out.writeStringField("id", id.next());
+        }
         out.writeEndObject();
       }
       out.writeEndArray();
@@ -48,34 +59,8 @@ final class GateJson {
   }
 
   static Answer answer(byte[] body) {
-    List<Verdict> writes = new ArrayList<>();
-    List<Reading> reads = new ArrayList<>();
-    long stamp = 0;
-    String closed = "";
-    try (JsonParser in = JSON.createParser(body)) {
-      expect(in, in.nextToken(), JsonToken.START_OBJECT);
-      for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
-        in.nextToken();
-        switch (field) {
-          case "writes" -> {
-            while (nextItem(in)) {
-              writes.add(verdict(in));
-            }
-          }
-          case "reads" -> {
-            while (nextItem(in)) {
-              reads.add(reading(in));
-            }
-          }
-          case "stamp" -> stamp = in.getLongValue();
-          case "closed" -> closed = in.getText();
-          default -> in.skipChildren();
-        }
-      }
-    } catch (IOException e) {
-      throw new GateException(503, "The gate's answer is malformed");
-    }
-    return new Answer(writes, reads, stamp, closed);
+    Body read = new Body(body, 0);
+    return new Answer(read.writes, read.reads, read.stamp, read.closed);
   }
 
   static ServiceGate.Vouch vouch(byte[] body) {
@@ -92,7 +77,7 @@ final class GateJson {
         in.skipChildren();
       }
     } catch (IOException e) {
-      throw new GateException(503, "The gate's answer is malformed");
+      throw malformed();
     }
     return new ServiceGate.Vouch(vouched, needs);
   }
@@ -111,29 +96,53 @@ final class GateJson {
   }
 
   static StreamGate.Screened screened(byte[] body, int asked) {
-    long[] generations = null;
-    int subjects = 0;
-    long stamp = 0;
-    String closed = "";
-    try (JsonParser in = JSON.createParser(body)) {
-      expect(in, in.nextToken(), JsonToken.START_OBJECT);
-      for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
-        in.nextToken();
-        switch (field) {
-          case "subjects" -> subjects = in.getIntValue();
-          case "fenced" -> generations = generations(in, asked);
-          case "stamp" -> stamp = in.getLongValue();
-          case "closed" -> closed = in.getText();
-          default -> in.skipChildren();
-        }
-      }
-      if (generations == null || subjects != asked) {
-        throw new JsonParseException(in, "Not every subject was screened");
-      }
-    } catch (IOException e) {
-      throw new GateException(503, "The gate's answer is malformed");
+    Body read = new Body(body, asked);
+    if (read.generations == null || read.subjects != asked) {
+      throw malformed();
     }
-    return new StreamGate.Screened(generations, stamp, closed);
+    return new StreamGate.Screened(read.generations, read.stamp, read.closed);
+  }
+
+  /** The fields of an answer to a judging or a screening. */
+  private static final class Body {
+    final List<Verdict> writes = new ArrayList<>();
+    final List<Reading> reads = new ArrayList<>();
+    long @Nullable [] generations;
+    int subjects;
+    long stamp;
+    String closed = "";
+
+    Body(byte[] body, int screened) {
+      try (JsonParser in = JSON.createParser(body)) {
+        expect(in, in.nextToken(), JsonToken.START_OBJECT);
+        for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+          in.nextToken();
+          switch (field) {
+            case "writes" -> {
+              while (nextItem(in)) {
+                writes.add(verdict(in));
+              }
+            }
+            case "reads" -> {
+              while (nextItem(in)) {
+                reads.add(reading(in));
+              }
+            }
+            case "subjects" -> subjects = in.getIntValue();
+            case "fenced" -> generations = generations(in, screened);
+            case "stamp" -> stamp = in.getLongValue();
+            case "closed" -> closed = in.getText();
+            default -> in.skipChildren();
+          }
+        }
+      } catch (IOException e) {
+        throw malformed();
+      }
+    }
+  }
+
+  private static GateException malformed() {
+    return new GateException(503, "The gate's answer is malformed");
   }
 
   private static long[] generations(JsonParser in, int asked) throws IOException {

@@ -4,6 +4,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,8 @@ public final class HubGate {
   private final String path;
   private final Hubs hubs;
   private final MergedCalls merged = new MergedCalls(this::send);
-  private final BlockingQueue<Write> unanswered = new LinkedBlockingQueue<>(MOST_PER_CALL);
+  private final BlockingQueue<Map.Entry<String, Write>> unanswered =
+      new LinkedBlockingQueue<>(MOST_PER_CALL);
 
   /** It trusts the JVM's certificate authorities, and gives up on a call after 30 s. */
   public HubGate(String store, List<URI> hubs, String token) {
@@ -93,7 +96,7 @@ public final class HubGate {
       return merged.call(writes, reads);
     } catch (GateException e) {
       if (e.temporary()) {
-        writes.forEach(unanswered::offer);
+        remember(writes);
       }
       throw e;
     }
@@ -116,14 +119,18 @@ public final class HubGate {
   /** The calls that a library for Kafka makes. */
   public StreamGate forStream() {
     String store = path.substring(0, path.lastIndexOf('/'));
-    return new StreamGate(this, hubs, store, late -> late.forEach(unanswered::offer), this::handIn);
+    return new StreamGate(this, hubs, store, this::remember, this::handIn);
+  }
+
+  private void remember(List<Write> writes) {
+    writes.forEach(write -> unanswered.offer(Map.entry(UUID.randomUUID().toString(), write)));
   }
 
   private void handIn() {
-    List<Write> late = new ArrayList<>();
+    List<Map.Entry<String, Write>> late = new ArrayList<>();
     if (unanswered.drainTo(late, MOST_PER_CALL) > 0) {
       try {
-        hubs.once(path + "?unanswered=true", GateJson.request(late, List.of()));
+        HandIn.send(late, body -> hubs.once(path + "?unanswered=true", body));
       } catch (GateException e) {
         late.forEach(unanswered::offer);
       }

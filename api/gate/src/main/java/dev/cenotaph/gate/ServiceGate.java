@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +45,10 @@ public final class ServiceGate {
     return only(hubs.round(store + "/gate", GateJson.request(List.of(), List.of(subject)), within));
   }
 
-  /** Puts writes that the service has refused on record. */
-  public void record(List<HubGate.Write> refused) {
-    hubs.round(store + "/gate?unanswered=true", GateJson.request(refused, List.of()), ONE_ROUND);
+  /** Puts writes that the service has refused on record, once for each unique name. */
+  public void record(Map<String, HubGate.Write> refused) {
+    HandIn.send(
+        refused.entrySet(), body -> hubs.round(store + "/gate?unanswered=true", body, ONE_ROUND));
   }
 
   public Vouch vouch(long epoch, long guarded, @Nullable Long needs) {

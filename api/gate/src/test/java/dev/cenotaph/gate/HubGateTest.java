@@ -89,8 +89,9 @@ class HubGateTest {
     gate.judge(ANN, List.of());
     assertThat(hub.calls)
         .last()
+        .extracting(call -> call.replaceFirst("[0-9a-f-]{36}", "ID"))
         .isEqualTo(
-            "/v1/stores/jobs/gate?unanswered=true {\"writes\":[{\"subject\":\"bo\",\"generation\":3}],\"reads\":[]}");
+            "/v1/stores/jobs/gate?unanswered=true {\"writes\":[{\"subject\":\"bo\",\"generation\":3,\"id\":\"ID\"}],\"reads\":[]}");
   }
 
   @Test

@@ -5,4 +5,11 @@ public interface Claim {
   String subject();
 
   long generation();
+
+  /**
+   * The writer's name for a write that it has already refused, so that repeats are audited once.
+   */
+  default String refusedAs() {
+    return "";
+  }
 }

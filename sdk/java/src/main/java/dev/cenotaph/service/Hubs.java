@@ -4,7 +4,9 @@ import dev.cenotaph.gate.GateException;
 import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.gate.ServiceGate;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -43,9 +45,11 @@ final class Hubs {
     }
   }
 
-  boolean record(List<Claim> refused) {
+  boolean record(Map<String, Claim> refused) {
     try {
-      gate.record(writes(refused));
+      Map<String, HubGate.Write> named = new LinkedHashMap<>();
+      refused.forEach((id, one) -> named.put(id, write(one)));
+      gate.record(named);
       return true;
     } catch (GateException e) {
       return false;
@@ -57,7 +61,11 @@ final class Hubs {
   }
 
   private static List<HubGate.Write> writes(List<Claim> claims) {
-    return claims.stream().map(one -> new HubGate.Write(one.subject(), one.generation())).toList();
+    return claims.stream().map(Hubs::write).toList();
+  }
+
+  private static HubGate.Write write(Claim claim) {
+    return new HubGate.Write(claim.subject(), claim.generation());
   }
 
   private static <T> T asking(Supplier<T> call) {

@@ -14,6 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,8 @@ final class Refusals {
     save();
     for (List<Saved> taken = take(); !taken.isEmpty(); taken = take()) {
       List<Saved> these = taken;
-      boolean recorded = hubs.record(these.stream().map(Saved::claim).toList());
+      boolean recorded =
+          hubs.record(these.stream().collect(Collectors.toMap(Saved::id, Saved::claim)));
       String settle =
           recorded
               ? "DELETE FROM cenotaph_unanswered WHERE id = ?"

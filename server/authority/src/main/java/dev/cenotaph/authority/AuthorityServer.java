@@ -182,7 +182,11 @@ public final class AuthorityServer implements AutoCloseable {
                     node, own(new ThreadLoop("token-list")), fences, authority.controls()),
                 new ShardsService(config.cluster(), own(new ThreadLoop("shard-map")), replica),
                 new SurvivorService(config, replication, logic.witnesses()::recovered),
-                new ParticipationService(logic, new NodeEvents(audit)::record),
+                new ParticipationService(
+                    logic,
+                    new NodeEvents(
+                            audit, () -> replica.read(view -> view.controls().level()).orElse(0))
+                        ::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
     HealthMonitor health = new HealthMonitor(authority.controls(), () -> sightings(logic, members));

@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes of one call to a hub's gate, and their verdicts. Nothing is stored here. */
 final class GateCall implements Writes<GateCall.Asked> {
-  record Asked(int index, String subject, long generation, UndatedRows.Writer writer)
-      implements Claim {}
+  record Asked(
+      int index, String subject, long generation, UndatedRows.Writer writer, String refusedAs)
+      implements Claim {
+    Asked(int index, String subject, long generation, UndatedRows.Writer writer) {
+      this(index, subject, generation, writer, "");
+    }
+  }
 
   record Verdict(
       boolean accepted, @Nullable String reason, long expectedGeneration, boolean undated) {}

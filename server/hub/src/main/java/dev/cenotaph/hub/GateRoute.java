@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges any hosted store's writes and reads, behind a barrier that left after they arrived. */
 record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
-  record Write(@Nullable String subject, @Nullable Long generation) {}
+  private static final int LONGEST_ID = 64;
+
+  record Write(@Nullable String subject, @Nullable Long generation, @Nullable String id) {}
 
   record Request(@Nullable List<@Nullable Write> writes, @Nullable List<@Nullable String> reads) {}
 
@@ -52,16 +54,20 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
 
   private void judge(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
+    boolean unanswered = "true".equals(context.queryParam("unanswered"));
     UndatedRows.Writer writer =
-        "true".equals(context.queryParam("unanswered"))
-            ? UndatedRows.Writer.HAS_REFUSED
-            : writer(context.queryParam("undated"));
+        unanswered ? UndatedRows.Writer.HAS_REFUSED : writer(context.queryParam("undated"));
     List<GateCall.Asked> writes = new ArrayList<>();
     for (Write write : requireNonNullElse(request.writes, List.<@Nullable Write>of())) {
       checkArgument(write != null, "\"writes\" holds a null");
+      String id = requireNonNullElse(write.id, "");
+      checkArgument(
+          id.length() <= (unanswered ? LONGEST_ID : 0),
+          "\"id\" has at most %s characters, and is only for ?unanswered=true",
+          LONGEST_ID);
       writes.add(
           new GateCall.Asked(
-              writes.size(), subject(write.subject), generation(write.generation), writer));
+              writes.size(), subject(write.subject), generation(write.generation), writer, id));
     }
     List<String> reads =
         requireNonNullElse(request.reads, List.<@Nullable String>of()).stream()

@@ -103,6 +103,7 @@ public final class Judge implements ReadFilter, Writes.Fences {
         .setSubject(write.subject())
         .setReason(reason)
         .setExpectedGeneration(expected)
-        .setObservedGeneration(write.generation());
+        .setObservedGeneration(write.generation())
+        .setRefusedAs(write.refusedAs());
   }
 }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * 'h'                       format, and the last position
  * 'd' boot id, node         the sequence numbers stored, as ranges
  * 'e' last position         a run of consecutive events from one start of one node
+ * 'n' store, 0, name        nothing: a refusal that its writer handed in under this name is stored
  * 's' subject, 0, position  the event again, less its subject
  * </pre>
  *
@@ -94,7 +95,9 @@ public final class AuditState implements AuditReader {
     long last = lastPosition;
     for (RefusalBatch batch : batches) {
       RefusalBatch source = batch.toBuilder().clearRefusals().build();
-      for (List<Refusal> run : Lists.partition(claimUnseen(batch), RUN_EVENTS)) {
+      List<Refusal> fresh = claimUnseen(batch);
+      fresh.removeIf(refusal -> !claimName(batch.getStore(), refusal.getRefusedAs()));
+      for (List<Refusal> run : Lists.partition(fresh, RUN_EVENTS)) {
         append(source, run, last);
         last += run.size();
       }
@@ -163,6 +166,19 @@ public final class AuditState implements AuditReader {
       table.put(key, seen.plus(Positions.of(Longs.toArray(sequences))).toMessage().toByteArray());
     }
     return unseen;
+  }
+
+  /** False if the store's writers have handed in a refusal under this name before. */
+  private boolean claimName(String store, String name) {
+    if (name.isEmpty()) {
+      return true;
+    }
+    byte[] key = ("n" + store + "\0" + name).getBytes(StandardCharsets.UTF_8);
+    if (table.get(key) != null) {
+      return false;
+    }
+    table.put(key, new byte[0]);
+    return true;
   }
 
   private void append(RefusalBatch source, List<Refusal> run, long afterPosition) {
