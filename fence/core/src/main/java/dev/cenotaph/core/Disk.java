@@ -123,6 +123,11 @@ public interface Disk {
      */
     SyncAside syncAside();
 
+    /** Whether a loop should leave this file's syncs aside even while the disk is quick. */
+    default boolean prefersSyncsAside() {
+      return false;
+    }
+
     @Override
     void close();
   }

@@ -63,7 +63,7 @@ public final class Syncs {
    */
   public void write(Disk.File to, Runnable write, Runnable then) {
     file = to;
-    if (gathering == null && loop.nanos() - slowUntilNanos < 0) {
+    if (gathering == null && (to.prefersSyncsAside() || loop.nanos() - slowUntilNanos < 0)) {
       gathering = groupFor(to);
     }
     write.run();

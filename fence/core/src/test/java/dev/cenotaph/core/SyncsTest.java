@@ -28,6 +28,7 @@ class SyncsTest {
   private boolean hasDescriptors = true;
   private int unstarted;
   private int syncsOnLoop;
+  private boolean prefersAside;
 
   private final Disk.File file =
       Reflection.newProxy(
@@ -35,6 +36,9 @@ class SyncsTest {
           (self, method, arguments) -> {
             if (method.getName().equals("syncAside")) {
               return syncAside();
+            }
+            if (method.getName().equals("prefersSyncsAside")) {
+              return prefersAside;
             }
             syncsOnLoop++;
             loop.spend(syncTime);
@@ -49,6 +53,17 @@ class SyncsTest {
     assertThat(synced).containsExactly("a", "b");
     assertThat(syncsOnLoop).isEqualTo(2);
     assertThat(aside).isEmpty();
+  }
+
+  @Test
+  void butNotForAFileThatPrefersSyncsAside() {
+    prefersAside = true;
+
+    write("a");
+
+    assertThat(synced).isEmpty();
+    assertThat(syncsOnLoop).isZero();
+    assertThat(aside).hasSize(1);
   }
 
   @Test

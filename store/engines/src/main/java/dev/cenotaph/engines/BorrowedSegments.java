@@ -118,9 +118,18 @@ public final class BorrowedSegments implements Closeable {
     link.read(position, into);
   }
 
-  /** Makes the links so far durable. */
+  /**
+   * Makes the links so far durable. The log may have synced the newest one's last values only in
+   * its node's journal, which the engine must not need.
+   */
   public void sync() throws IOException {
-    if (!links.isEmpty()) {
+    Map.Entry<Long, Link> last = links.lastEntry();
+    if (last != null) {
+      try {
+        DurableFiles.sync(last.getValue().file);
+      } catch (NoSuchFileException e) {
+        // A purge has just moved its values and dropped it.
+      }
       DurableFiles.sync(folder);
     }
   }

@@ -17,6 +17,7 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.LiveJournal;
 import dev.cenotaph.store.data.NodeFences;
 import dev.cenotaph.store.data.OldDeadLetters;
 import dev.cenotaph.store.data.Peers;
@@ -70,6 +71,7 @@ public final class Restore {
     StoreSpec store = Peers.storeOf(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
       new NodeFences(config).gather();
+      LiveJournal.replay(config);
       List<Step> steps = new ArrayList<>();
       for (int shard : Layout.shardsOf(config)) {
         Layout layout = Layout.of(config, shard);

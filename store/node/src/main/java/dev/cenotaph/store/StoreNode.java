@@ -24,6 +24,7 @@ import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.LeftShard;
 import dev.cenotaph.store.data.Links;
+import dev.cenotaph.store.data.LiveJournal;
 import dev.cenotaph.store.data.NodeFences;
 import dev.cenotaph.store.data.NodeHome;
 import dev.cenotaph.store.data.NodeRole;
@@ -76,6 +77,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final LongConsumer logSyncNanos;
   private final IntSupplier level;
   private final Peers peers;
+  private final LiveJournal journal;
   private final DiskRoom room = new DiskRoom();
   private final WritableCopies primaries = new WritableCopies();
   private final Map<Integer, ShardCopy> byShard = new ConcurrentHashMap<>();
@@ -108,10 +110,12 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     this.level = level;
     spec = Peers.storeOf(config);
     peers = new Peers(config);
+    journal = new LiveJournal(config, level);
 
     try {
       Links.refuseIn(Layout.of(config), Layout.of(config));
       NodeHome.settle(config);
+      LiveJournal.replay(config);
       new NodeFences(config).gather();
       open(Layout.shardsOf(config));
     } catch (IOException | RuntimeException e) {
@@ -309,6 +313,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
             new AtomicReference<>(List.of()),
             upkeep,
             logSyncNanos,
+            journal.of(shard),
             level);
     SeedSwap.finish(context);
     context.data().tidy();
@@ -389,7 +394,8 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     opener.close();
     // No copy may be making a child while they close.
     byShard.values().forEach(ShardCopy::stopSplitting);
-    try (Closer closer = Closer.create()) {
+    try (journal;
+        Closer closer = Closer.create()) {
       new TreeMap<>(byShard).values().forEach(closer::register);
     }
   }

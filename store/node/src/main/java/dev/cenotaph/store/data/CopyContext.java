@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.log.LogFolder;
+import dev.cenotaph.store.log.SharedSyncs;
 import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.split.Ownership;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public record CopyContext(
     AtomicReference<List<StoreFault>> warnings,
     Loop upkeep,
     LongConsumer logSyncNanos,
+    SharedSyncs syncs,
     IntSupplier level) {
   public Ownership ownership() {
     return peers.ownership(identity.shard());
@@ -76,6 +78,7 @@ public record CopyContext(
         warnings,
         upkeep,
         logSyncNanos,
+        syncs,
         level);
   }
 

@@ -6,6 +6,7 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.http.HeardFile;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.store.log.JournalFiles;
 import dev.cenotaph.store.log.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,7 @@ public record LeftShard(NodeConfig config, int shard) {
           && !name.equals("lost+found")
           && !name.equals(NodeFences.NAME)
           && !HeardFile.isOne(name)
+          && !JournalFiles.isOne(name)
           && !holdsOwnFolder(entry)) {
         Folders.delete(entry);
       }

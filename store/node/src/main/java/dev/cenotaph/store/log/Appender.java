@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,10 @@ final class Appender implements AutoCloseable {
   private final long maxSegmentBytes;
   private final Loop preparer;
   private final Syncs syncs;
+  private final SharedSyncs shared;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final FrameBuffer buffer = new FrameBuffer();
+  private final AtomicBoolean left = new AtomicBoolean();
   private SegmentFile file;
   private boolean reused;
   private long sequence;
@@ -84,11 +87,14 @@ final class Appender implements AutoCloseable {
     this.segments = segments;
     this.files = files;
     maxSegmentBytes = env.sizes().segmentBytes();
+    shared = env.shared();
     file = segments.cutAt(tail);
+    shared.join();
     continueFrom(tail);
   }
 
   private void continueFrom(SegmentIndex.Tail tail) {
+    file.shareSyncs(shared);
     sequence = tail.sequence();
     position = tail.position();
     offset = tail.offset();
@@ -133,7 +139,7 @@ final class Appender implements AutoCloseable {
   /** Durably removes the frames past an offset, which must be where one ends. */
   synchronized void cutBack(long end) throws IOException {
     synchronized (preparing) {
-      close();
+      closeFiles();
       SegmentIndex.Tail tail = segments.cutBack(end);
       file = segments.open(tail.sequence());
       continueFrom(tail);
@@ -168,7 +174,9 @@ final class Appender implements AutoCloseable {
     return sequence > segment;
   }
 
-  /** Durably removes what is left of the segments that were dropped before this call. */
+  /**
+   * Durably removes what is left of the segments that were dropped or replaced before this call.
+   */
   void clearUnusedSpace(Throttle throttle) {
     for (String name : segments.retiredOnDisk()) {
       synchronized (preparing) {
@@ -179,6 +187,7 @@ final class Appender implements AutoCloseable {
     // The steps follow the way that a file moves, so none can slip past them.
     clearSpare();
     clearTail();
+    shared.forget();
   }
 
   private void clearSpare() {
@@ -254,6 +263,7 @@ final class Appender implements AutoCloseable {
       rolledAtNanos = now;
       file.close();
       file = next.file();
+      file.shareSyncs(shared);
       reused = next.reused();
       marked = false;
       leaving = false;
@@ -291,6 +301,13 @@ final class Appender implements AutoCloseable {
 
   @Override
   public void close() {
+    if (!left.getAndSet(true)) {
+      closeFiles();
+      shared.leave();
+    }
+  }
+
+  private void closeFiles() {
     Spare next = spare.getAndSet(null);
     SegmentFile unused = next == null ? null : next.file();
     try (unused) {

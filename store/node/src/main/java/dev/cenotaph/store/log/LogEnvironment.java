@@ -19,4 +19,17 @@ public record LogEnvironment(
     Loop preparer,
     RandomGenerator random,
     LogSizes sizes,
-    LongConsumer syncNanos) {}
+    LongConsumer syncNanos,
+    SharedSyncs shared) {
+
+  /** For a log that syncs by itself. */
+  public LogEnvironment(
+      Loop rounds,
+      Loop writer,
+      Loop preparer,
+      RandomGenerator random,
+      LogSizes sizes,
+      LongConsumer syncNanos) {
+    this(rounds, writer, preparer, random, sizes, syncNanos, SharedSyncs.NONE);
+  }
+}

@@ -69,7 +69,7 @@ final class SegmentFile implements AutoCloseable, Framing {
   private final String name;
   private final long logId;
   private final long sequence;
-  private final Disk.File file;
+  private Disk.File file;
   private int version = VERSION;
 
   private SegmentFile(Disk folder, String name, long logId, long sequence, Disk.File file) {
@@ -354,6 +354,16 @@ final class SegmentFile implements AutoCloseable, Framing {
   long append(Frame frame) {
     write(List.of(frame), size(), true, new FrameBuffer());
     return size();
+  }
+
+  /** Repeats a write of which the journal has kept a copy. */
+  void restore(ByteBuffer bytes, long position) {
+    file.write(bytes, position);
+  }
+
+  /** See {@link SharedSyncs#cover}. */
+  void shareSyncs(SharedSyncs with) {
+    file = with.cover(file, logId, sequence);
   }
 
   void rewrite(long from, long to) {

@@ -22,6 +22,7 @@ import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.writable.LogThreads;
 import java.io.IOException;
@@ -442,7 +443,7 @@ class WriteLogTest {
 
   private Running begin(long segmentBytes) throws IOException {
     WriteLog log = open();
-    var threads = new LogThreads();
+    var threads = new LogThreads(StoreKind.KEY_VALUE, SharedSyncs.NONE);
     GroupCommit writer =
         log.begin(
             (changes, through) -> {
