@@ -368,14 +368,13 @@ public final class ShardCopy implements Store, Closeable {
     return unchanged && status.notServing() == null && !context.backups().isDeleting();
   }
 
-  /** Damaged rows are read again now and then, since the app may have replaced them. */
   private void maintainRole() throws IOException {
     try {
       role.maintain();
     } catch (RowDamage.Refusal e) {
       LOG.debug("No backup is taken: {}", e.getMessage());
     }
-    if (context.damage().found() != null && !context.damage().isFresh()) {
+    if (context.damage().readingIsDue()) {
       role.incarnation().damage();
     }
   }

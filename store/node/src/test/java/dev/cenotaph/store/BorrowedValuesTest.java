@@ -10,16 +10,19 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.awaitility.Awaitility;
@@ -139,10 +142,19 @@ class BorrowedValuesTest {
     }
   }
 
-  @ParameterizedTest(name = "{0}, log trimmed: {1}")
-  @CsvSource({"KEY_VALUE,false", "KEY_VALUE,true", "APPEND_LOG,false", "APPEND_LOG,true"})
-  void aBadBlockInTheLogAndDataAndBackupsOfOneCopyCostsNoRow(StoreKind kind, boolean trimmed)
-      throws Exception {
+  @ParameterizedTest(name = "{0}, log trimmed: {1}, data moved away: {2}")
+  @CsvSource({
+    "KEY_VALUE,false,false",
+    "KEY_VALUE,true,false",
+    "APPEND_LOG,false,false",
+    "APPEND_LOG,true,false",
+    "KEY_VALUE,false,true",
+    "KEY_VALUE,true,true",
+    "APPEND_LOG,false,true",
+    "APPEND_LOG,true,true"
+  })
+  void aBadBlockInTheLogAndDataAndBackupsOfOneCopyCostsNoRow(
+      StoreKind kind, boolean trimmed, boolean byHand) throws Exception {
     try (var shard = new ThreeCopies(dir, kind, trimmed ? EAGER_TRIMMING : NO_TRIMMING)) {
       TestNode primary = shard.primary();
       TestNode hurt = shard.followers().get(0);
@@ -154,20 +166,80 @@ class BorrowedValuesTest {
       TestNode.damage(hurt.layout().data().resolve("current/rows/borrowed"), IN_THIRD_ROW);
       assertThat(filesWith(hurt.home(), IN_THIRD_ROW)).isEmpty();
 
+      Runnable letPrimaryBackUp = primary.hangUpkeep();
       assertThatThrownBy(hurt.store().backup()::get).hasMessageContaining("rows are damaged");
       assertThat(hurt.alerts()).contains("DAMAGED_ROWS", "data folder away");
-      hurt.close();
-      TestNode.delete(hurt.layout().data());
-      shard.start(hurt);
+      if (byHand) {
+        hurt.close();
+        TestNode.delete(hurt.layout().data());
+        shard.start(hurt);
+      }
+      letPrimaryBackUp.run();
 
-      Awaitility.await()
-          .ignoreExceptions()
-          .atMost(Duration.ofMinutes(1))
-          .untilAsserted(() -> assertThat(keysIn(hurt)).isEqualTo(keys(0, 60)));
-      hurt.awaitServing();
+      awaitMended(hurt);
+      assertThat(keysIn(hurt)).isEqualTo(keys(0, 60));
       shard.erased.add("gone");
       hurt.purge(Throttle.NONE);
     }
+  }
+
+  @Test
+  void twoDamagedCopiesKeepTheirLogsAndAreMendedByTheThird() throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING)) {
+      TestNode first = shard.primary();
+      List<TestNode> hurt = List.of(shard.followers().get(0), first);
+      first.put("bob", 0, 60);
+      shard.nodes.forEach(node -> node.awaitCaughtUpWith(first));
+      List<Long> logs = logIds(shard);
+      for (TestNode node : hurt) {
+        TestNode.damage(node.layout().data().resolve("current/rows/borrowed"), IN_THIRD_ROW);
+      }
+
+      // The primary finds its own damage when it is asked for its rows.
+      assertThatThrownBy(hurt.get(0).store().backup()::get).hasMessageContaining("are damaged");
+
+      for (TestNode node : hurt) {
+        awaitMended(node);
+        assertThat(keysIn(node)).isEqualTo(keys(0, 60));
+      }
+      shard.awaitInSync(3);
+      assertThat(logIds(shard)).hasSameElementsAs(logs);
+    }
+  }
+
+  @Test
+  void aPurgeThatMeetsABadBlockHasTheCopyMended() throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      TestNode hurt = shard.followers().get(0);
+      primary.put("bob", 0, 5);
+      primary.write("ann", "k", text(ANNS));
+      hurt.awaitCaughtUpWith(primary);
+      shard.erased.add("gone");
+      // The purge moves the values into the table, so that the log is not the first to fail.
+      hurt.purge(Throttle.NONE);
+      TestNode.damage(hurt.layout().data(), ANNS);
+      shard.erased.add("too");
+
+      assertThatThrownBy(() -> hurt.purge(Throttle.NONE)).isInstanceOf(IOException.class);
+
+      until(() -> !hurt.custody().backups().backups().isEmpty());
+      awaitMended(hurt);
+      assertThat(keysIn(hurt)).isEqualTo(keys(0, 5));
+      hurt.purge(Throttle.NONE);
+    }
+  }
+
+  private static List<Long> logIds(ThreeCopies shard) {
+    return shard.authority.state().getInSyncList().stream().map(CopyProcess::getLogId).toList();
+  }
+
+  private static void awaitMended(TestNode node) {
+    Awaitility.await()
+        .ignoreExceptions()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> node.alerts().isEmpty() && !Iterables.isEmpty(keysIn(node)));
+    node.awaitServing();
   }
 
   @Test

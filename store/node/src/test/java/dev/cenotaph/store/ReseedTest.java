@@ -135,9 +135,11 @@ class ReseedTest {
   @Test
   void andDoesSoAgainOnceTheShardHasComeBackToIt() throws Exception {
     TestNode empty = rebuildBesideDamage(false);
+    until(() -> rotten.alerts().isEmpty());
     shard.handTo(rotten);
     shard.awaitInSync(3);
     empty.loseDisk();
+    TestNode.damage(rotten.layout().data(), "0000300003");
     assertThat(rotten.store().status().logStartOffset()).isPositive();
     shard.start(empty);
     shard.awaitInSync(3);
@@ -176,10 +178,11 @@ class ReseedTest {
     shard.awaitInSync(3);
   }
 
-  /** A queue borrows no value, so the damage is to the log alone. */
-  @Test
-  void aFollowerLeavesADamagedSegmentThoughItsShardTakesNoWrite() throws Exception {
-    shard = new ThreeCopies(dir, StoreKind.QUEUE, TestNode.NO_TRIMMING);
+  /** A queue borrows no value, so its damage is to the log alone. */
+  @ParameterizedTest
+  @EnumSource(names = {"KEY_VALUE", "QUEUE"})
+  void aFollowerLeavesADamagedSegmentThoughItsShardTakesNoWrite(StoreKind kind) throws Exception {
+    shard = new ThreeCopies(dir, kind, TestNode.NO_TRIMMING);
     TestNode follower = shard.followers().get(0);
     write(4);
     follower.awaitCaughtUpWith(shard.primary());
@@ -189,6 +192,8 @@ class ReseedTest {
     assertThatThrownBy(() -> follower.purge(Throttle.NONE)).hasMessageContaining("damaged");
 
     until(() -> follower.store().status().logStartOffset() >= 4);
+    until(() -> follower.alerts().isEmpty());
+    follower.awaitServing();
     follower.purge(Throttle.NONE);
   }
 

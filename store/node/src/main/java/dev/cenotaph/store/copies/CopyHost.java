@@ -35,6 +35,11 @@ public interface CopyHost {
     return false;
   }
 
+  /** Whether it has found some of its rows damaged. */
+  default boolean isDamaged() {
+    return false;
+  }
+
   /** Whether the engine or an upload has stood still for seconds, as when a disk hangs. */
   default boolean isStuck() {
     return false;

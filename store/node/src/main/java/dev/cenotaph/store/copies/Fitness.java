@@ -104,7 +104,8 @@ final class Fitness {
   }
 
   /**
-   * The hand-over that the authority or a full disk asks for, once a follower is fit to take it.
+   * The hand-over that the authority, a full disk or damage asks for, once a follower is fit to
+   * take it.
    */
   @Nullable HandOver asked(ShardState state) {
     HandOver toRoom =
@@ -112,12 +113,21 @@ final class Fitness {
     if (toRoom != null) {
       return toRoom;
     }
+    Predicate<FollowerState> hasRoom = to -> host.isFull() || !to.isFull();
+    HandOver toSound =
+        host.isDamaged()
+            ? handOver(state, "its rows are damaged", hasRoom.and(to -> !to.isDamaged()))
+            : null;
+    if (toSound != null) {
+      return toSound;
+    }
     Predicate<String> wanted = new Swap(state, node).successors();
     return handOver(
         state,
         "the authority has asked for it",
         follower ->
-            (host.isFull() || !follower.isFull())
+            hasRoom.test(follower)
+                && (host.isDamaged() || !follower.isDamaged())
                 && wanted.test(Objects.requireNonNull(follower.process()).getNode()));
   }
 

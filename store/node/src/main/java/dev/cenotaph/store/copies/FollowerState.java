@@ -27,6 +27,7 @@ final class FollowerState {
   private boolean ready;
   private boolean quarantined;
   private boolean full;
+  private boolean damaged;
   private long syncNanos;
   private long progressedNanos;
   private boolean connected;
@@ -80,6 +81,7 @@ final class FollowerState {
     ready = progress.getReady();
     quarantined = progress.getQuarantined();
     full = progress.getFull();
+    damaged = progress.getDamaged();
     syncNanos = TimeUnit.MICROSECONDS.toNanos(progress.getSyncMicros());
     progressedNanos = nowNanos;
     heard(nowNanos);
@@ -137,6 +139,10 @@ final class FollowerState {
 
   boolean isReady() {
     return ready;
+  }
+
+  boolean isDamaged() {
+    return damaged;
   }
 
   boolean isFull() {

@@ -340,6 +340,7 @@ final class LogReceiver {
               .setReady(copy.applier().isReady())
               .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(syncNanos))
               .setFull(copy.host().isFull())
+              .setDamaged(copy.host().isDamaged())
               .setQuarantined(copy.host().isQuarantined());
       copy.peers().reply(greeting, CopyMessage.newBuilder().setProgress(progress));
       copy.applier().advance(active ? committed : LogApplier.UNKNOWN);

@@ -12,6 +12,7 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.split.Portion;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -57,7 +58,12 @@ final class IncarnationPurger implements Purger {
     // After this, no crash needs a swept row's record again, or brings its bytes back.
     incarnation.checkpoint();
     inbound.purge(incarnation.checkpointOffset(), swept, tombstones, throttle);
-    engine.purge(swept, tombstones, throttle);
+    try {
+      engine.purge(swept, tombstones, throttle);
+    } catch (IOException | UncheckedIOException e) {
+      context.damage().suspect();
+      throw e;
+    }
   }
 
   /**

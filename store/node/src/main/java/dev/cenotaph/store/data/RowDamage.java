@@ -31,11 +31,13 @@ public final class RowDamage {
   }
 
   private volatile @Nullable String found;
-  private volatile long restsUntilNanos;
+  private volatile long restsUntilNanos = System.nanoTime();
+  private volatile boolean suspected;
 
   /** Reads all the rows, and says how they are damaged, if they are. */
   @Nullable String read(RowEngine rows) throws IOException {
     long startNanos = System.nanoTime();
+    suspected = false;
     String before = null;
     String damage = readOnce(rows);
     // A purge can fail a reading of sound rows, but not twice in the same place.
@@ -77,6 +79,16 @@ public final class RowDamage {
   /** Whether damage was found so lately that only an operator should have the rows read again. */
   public boolean isFresh() {
     return found != null && System.nanoTime() - restsUntilNanos < 0;
+  }
+
+  /** Says that work on the rows has failed, perhaps for damage. */
+  void suspect() {
+    suspected = true;
+  }
+
+  /** Damaged rows are read again now and then, since the app may have replaced them. */
+  public boolean readingIsDue() {
+    return (suspected || found != null) && System.nanoTime() - restsUntilNanos >= 0;
   }
 
   Optional<StoreFault> alert(int shard) {

@@ -3,9 +3,11 @@ package dev.cenotaph.store.log;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +36,7 @@ final class SegmentIndex {
       @Nullable LogDamagedException damage) {}
 
   private static final String DRAFT = "purged-segment.new";
+  private static final String CUT_DRAFT = "cut-segment.new";
   private static final String RETIRED = ".retired";
   private static final int MOST_RETIRED = 32;
 
@@ -109,11 +112,48 @@ final class SegmentIndex {
     for (long sequence = found.get(found.size() - 1); sequence > tail.sequence(); sequence--) {
       delete(sequence);
     }
+    if (lender.isShared(SegmentFile.name(tail.sequence()))) {
+      spareBorrowers(tail);
+    }
     SegmentFile file = open(tail.sequence());
     file.truncate(tail.position());
     file.rewrite(tail.position() - tail.doubtfulBytes(), tail.position());
     file.sync();
     return file;
+  }
+
+  /**
+   * An engine or a backup may need what lies past the tail, if damage passed for a torn write. They
+   * keep that file, and the log goes on in a copy.
+   */
+  private synchronized void spareBorrowers(Tail tail) throws IOException {
+    long sequence = tail.sequence();
+    long unusedFrom;
+    try (SegmentFile shared = open(sequence)) {
+      SegmentFile.Header mark = shared.header(tail.position());
+      unusedFrom = mark != null && mark.last() == mark.after() ? mark.end() : tail.position();
+    }
+    try (Disk.File shared = folder.open(SegmentFile.name(sequence))) {
+      ByteBuffer rest = shared.readUpTo(unusedFrom, (int) Math.max(0, shared.size() - unusedFrom));
+      if (rest.equals(ByteBuffer.allocate(rest.limit()))) {
+        return;
+      }
+      try (Disk.File copy = folder.draft(CUT_DRAFT)) {
+        for (long at = 0; at < tail.position(); at += DiskBudget.STEP_BYTES) {
+          copy.write(
+              shared.readUpTo(at, (int) Math.min(DiskBudget.STEP_BYTES, tail.position() - at)), at);
+        }
+        copy.sync();
+      }
+    }
+    Loan ended = loanOf(sequence);
+    ended.withdraw();
+    try {
+      folder.rename(CUT_DRAFT, SegmentFile.name(sequence));
+    } finally {
+      revisions.add(sequence);
+      loans.remove(sequence, ended);
+    }
   }
 
   /** Removes the sound frames past an offset, and says where the log now ends. */
@@ -297,9 +337,10 @@ final class SegmentIndex {
     return revisions.count(sequence);
   }
 
-  /** Deletes the draft, and segments before the log's start, which nothing can read. */
+  /** Deletes the drafts, and segments before the log's start, which nothing can read. */
   synchronized void dropStrays() {
     folder.delete(DRAFT);
+    folder.delete(CUT_DRAFT);
     deleteThrough(sequences.firstEntry().getValue() - 1);
   }
 

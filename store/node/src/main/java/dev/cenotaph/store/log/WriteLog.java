@@ -340,12 +340,16 @@ public final class WriteLog implements AutoCloseable {
    * the newest, this is the highest offset there can be, and the next frame starts another.
    */
   public long closeOffDamage() throws IOException {
-    long sound = soundStartOffset();
-    if (sound <= startOffset()) {
+    return closeOff(soundStartOffset());
+  }
+
+  /** The same, for the segment that holds the record at this offset. */
+  public long closeOff(long offset) throws IOException {
+    if (offset <= startOffset()) {
       return 0;
     }
-    appender().leave(segments.holding(sound - 1));
-    return segments.nextStart(sound - 1);
+    appender().leave(segments.holding(offset - 1));
+    return segments.nextStart(offset - 1);
   }
 
   public Fit fit(LogMarker marker) {

@@ -71,6 +71,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final Map<GroupCommit, Repeats> repeats = new MapMaker().weakKeys().makeMap();
   private final GrpcCopyLink link;
   private final Reseed reseed;
+  private final Mending mending;
   private final SeedCheck seedCheck;
   private final Succession succession;
   private final KnownReplicas replicas;
@@ -111,6 +112,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     acks = new Acks(context.ownership(), store::subjectsOfJobs);
     link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
+    mending = new Mending(context, reseed);
     seedCheck = new SeedCheck(context, store, log);
     succession = new Succession(context);
     shard =
@@ -272,6 +274,11 @@ final class CopyIncarnation implements CopyHost, Closeable {
   }
 
   @Override
+  public boolean isDamaged() {
+    return context.damage().found() != null;
+  }
+
+  @Override
   public boolean isStuck() {
     return store.applier().standstill().compareTo(STUCK_AFTER) > 0
         || context.staging().standstill().compareTo(STUCK_AFTER) > 0;
@@ -311,6 +318,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
   Repeats repeats(GroupCommit writer) {
     return repeats.computeIfAbsent(
         writer, first -> new Repeats(store::storedWrites, context.ownership()));
+  }
+
+  Mending mending() {
+    return mending;
   }
 
   Reseed reseed() {
@@ -398,7 +409,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     if (refusal != null) {
       return refusal;
     }
-    if (reseed.underWay()) {
+    if (reseed.isRebuilding()) {
       return "It is being rebuilt from another copy";
     }
     if (!log.awaitsAuthority() && log.primary() == null) {

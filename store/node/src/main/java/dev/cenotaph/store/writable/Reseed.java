@@ -1,12 +1,14 @@
 package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.Position;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds a copy whose log the primary cannot continue, from a backup of the primary's. Nothing is
- * given up until the whole backup has arrived, and the primary still asks for it.
+ * given up until the whole backup has arrived, and the primary still asks for it. It also fetches
+ * the backup for a {@link Mending}.
  */
 final class Reseed implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Reseed.class);
@@ -34,7 +37,18 @@ final class Reseed implements AutoCloseable {
   /** A primary repeats its greeting ten times a second. */
   private static final long REQUEST_LASTS_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private record Request(String primary, Lineage lineage, long atNanos) {}
+  /** {@code kept} is null if the log is to be replaced too. */
+  private record Request(String primary, Lineage lineage, @Nullable KeptLog kept, long atNanos) {
+    boolean stands() {
+      return System.nanoTime() - atNanos < REQUEST_LASTS_NANOS;
+    }
+  }
+
+  /** A log that stays, and the offset that the backup must reach. */
+  private record KeptLog(WriteLog log, long needed) {}
+
+  /** A backup that is ready to be swapped in, and the lineage that it belongs to. */
+  record Seed(Lineage lineage, boolean keepsLog) {}
 
   private record Fetch(String primary, ManagedChannel channel) {}
 
@@ -50,7 +64,7 @@ final class Reseed implements AutoCloseable {
   private volatile @Nullable Fetch fetching;
   private volatile @Nullable Request failed;
   private volatile @Nullable String refusal;
-  private volatile boolean fetched;
+  private volatile @Nullable Request fetched;
   private volatile boolean closed;
 
   Reseed(CopyContext context, Fencing fencing) {
@@ -60,12 +74,24 @@ final class Reseed implements AutoCloseable {
 
   /** Any thread may call. */
   void request(String primary, Lineage lineage) {
-    Request now = new Request(primary, lineage, System.nanoTime());
+    request(new Request(primary, lineage, null, System.nanoTime()));
+  }
+
+  /**
+   * Asks for sound rows that reach an offset, and that this log continues. A rebuild comes first.
+   */
+  synchronized void requestRows(String primary, WriteLog log, long needed) {
+    if (!isToBeRebuilt()) {
+      request(new Request(primary, log.lineage(), new KeptLog(log, needed), System.nanoTime()));
+    }
+  }
+
+  private synchronized void request(Request now) {
     request = now;
     Request last = failed;
     boolean tooSoon =
         last != null
-            && last.primary().equals(primary)
+            && last.primary().equals(now.primary())
             && now.atNanos() - last.atNanos() < RETRY.toNanos();
     if (!tooSoon && busy.compareAndSet(false, true)) {
       loop.execute(() -> fetch(now));
@@ -84,12 +110,20 @@ final class Reseed implements AutoCloseable {
     return busy.get();
   }
 
+  /** Whether a backup is on its way that replaces the log too. */
+  boolean isRebuilding() {
+    Request last = request;
+    return underWay() && last != null && last.kept() == null;
+  }
+
+  private boolean isToBeRebuilt() {
+    Request last = request;
+    return last != null && last.kept() == null && last.stands();
+  }
+
   /** Why it has got no backup, if it still needs one and a primary's rows were damaged. */
   @Nullable String refusal() {
-    Request last = request;
-    return last != null && System.nanoTime() - last.atNanos() < REQUEST_LASTS_NANOS
-        ? refusal
-        : null;
+    return isToBeRebuilt() ? refusal : null;
   }
 
   private void fetch(Request wanted) {
@@ -99,6 +133,11 @@ final class Reseed implements AutoCloseable {
       if (full != null) {
         refusal = "It must be rebuilt, but the disk of " + full + " is nearly full";
         throw new IOException(refusal);
+      }
+      KeptLog kept = wanted.kept();
+      if (kept != null) {
+        // Damaged rows would be fetched in vain, again and again.
+        new OtherCopies(context).backUp(primary, kept.needed());
       }
       LOG.info("Rebuilding shard {} from a backup of {}", context.identity().shard(), primary);
       NodeSpec node =
@@ -116,34 +155,56 @@ final class Reseed implements AutoCloseable {
       FolderTransfer.fetch(
           fetching.channel(), nothing, context.data(), fencing, () -> refusal = null);
       context.data().requireIncomingOpens(context.identity().store().kind());
+      if (kept != null) {
+        requireSound();
+      }
       refusal = null;
-      fetched = true;
+      fetched = wanted;
     } catch (IOException | StatusRuntimeException e) {
       LOG.warn("Cannot fetch a backup from {}: {}", primary, e.toString());
-      if (Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
+      if (wanted.kept() == null && Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
         damaged.add(primary);
         refusal = primary + " sends it no backup. " + Status.fromThrowable(e).getDescription();
       }
-      failed = new Request(primary, wanted.lineage(), System.nanoTime());
+      failed = new Request(primary, wanted.lineage(), wanted.kept(), System.nanoTime());
       busy.set(false);
     } finally {
       keepOnlyFrom(null);
     }
   }
 
-  /**
-   * The primary's lineage, if a backup of it is ready to be swapped in and is still wanted. On the
-   * upkeep thread.
-   */
-  @Nullable Lineage ready() throws IOException {
+  private void requireSound() throws IOException {
+    try {
+      String damage = context.data().damageInIncoming(context.identity().store().kind());
+      if (damage != null) {
+        throw new IOException("Its backup is damaged too: " + damage);
+      }
+    } catch (IOException e) {
+      context.data().tidy();
+      throw e;
+    }
+  }
+
+  /** The backup, if it has arrived and is still wanted. On the upkeep thread. */
+  @Nullable Seed ready() throws IOException {
     Request last = request;
-    if (!fetched || last == null) {
+    Request served = fetched;
+    if (served == null || last == null) {
       return null;
     }
-    fetched = false;
-    if (System.nanoTime() - last.atNanos() < REQUEST_LASTS_NANOS
-        && last.lineage().includesRecordsOf(context.data().incomingMarker())) {
-      return last.lineage();
+    LogMarker marker = context.data().incomingMarker();
+    KeptLog kept = last.kept();
+    boolean wanted = last.stands() && last.lineage().includesRecordsOf(marker);
+    if (wanted && kept != null && kept.log().committedOffset() < marker.offset()) {
+      return null;
+    }
+    fetched = null;
+    boolean fits =
+        kept == null
+            || (served.kept() != null
+                && marker.offset() >= Math.max(kept.needed(), kept.log().startOffset()));
+    if (wanted && fits) {
+      return new Seed(last.lineage(), kept != null);
     }
     context.data().tidy();
     busy.set(false);

@@ -33,10 +33,17 @@ public final class SeedSwap {
     WriteLog.createAtEndOf(
         lineage, Layout.logIn(nextLog(context)), old.idAfterSeed(primary, end), new SecureRandom());
     finish(context);
+    backUp(context, start);
+  }
+
+  /** Backs up the data that has been swapped in, and says whether it could. */
+  static boolean backUp(CopyContext context, LogMarker start) {
     try (JournaledEngine engine = context.openEngine()) {
       context.backUp(engine, () -> start, false);
+      return true;
     } catch (IOException | UncheckedIOException e) {
       LoggerFactory.getLogger(SeedSwap.class).error("The rebuilt copy has no backup yet", e);
+      return false;
     }
   }
 

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
@@ -320,14 +321,17 @@ public final class WritableCopy implements NodeRole {
     if (primary != null || current.shardHasStopped()) {
       current.reseed().keepOnlyFrom(primary);
     }
-    Lineage seeded = current.reseed().ready();
+    askForSoundRows(primary);
+    Reseed.Seed seeded = current.reseed().ready();
     if (seeded != null && !current.isObsolete()) {
       replace(
-          seeded,
+          seeded.lineage(),
           Succession.askHeirs(context, current) == Succession.Heirs.HAVE_THEM
               ? null
               : HEIR_LACKS_ROWS,
-          () -> SeedSwap.carryOut(context, seeded, current.log()));
+          seeded.keepsLog()
+              ? () -> current.mending().carryOut(seeded.lineage())
+              : () -> SeedSwap.carryOut(context, seeded.lineage(), current.log()));
     } else if (primary != null && current.isObsolete()) {
       new OtherCopies(context).ask(primary).ifPresent(this::wipe);
     }
@@ -366,6 +370,21 @@ public final class WritableCopy implements NodeRole {
         || retention.backupIsDue(log, backups)
         || context.backups().anotherIsDue()) {
       store.backup();
+    }
+  }
+
+  /**
+   * A primary whose rows are damaged first gives way. During a split, the copies hold different
+   * rows.
+   */
+  private void askForSoundRows(@Nullable String primary) throws IOException {
+    WriteLog log = current.log().log();
+    if (log != null
+        && primary != null
+        && !primary.equals(context.identity().node())
+        && !current.isObsolete()
+        && context.ownership().portion().split() == SplitPhase.NOT_SPLITTING) {
+      current.mending().step(log, primary);
     }
   }
 

@@ -18,8 +18,11 @@ import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.ValueFolder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +81,57 @@ class LendingTest {
   }
 
   @Test
+  void aCutLeavesABorrowedFileAsItWas() throws IOException {
+    try (WriteLog log = writeLog()) {
+      append(log, "bob");
+      append(log, "cy");
+      Frame second = readAll(log).get(1);
+      assertThat(borrow(second)).isTrue();
+
+      log.cutBack(1, 1);
+      Frame other = new Frame(1, 2, 0, readAll(log).get(0).records());
+      log.append(List.of(other));
+
+      assertIsInBorrowedFile(second);
+      assertThat(readAll(log).get(1).records()).isEqualTo(other.records());
+    }
+  }
+
+  @Test
+  void soDoesAStartThatTakesDamageForATornWrite() throws IOException {
+    Frame second;
+    try (WriteLog log = writeLog()) {
+      append(log, "bob");
+      append(log, "cy");
+      second = readAll(log).get(1);
+      assertThat(borrow(second)).isTrue();
+    }
+    try (FileChannel file = FileChannel.open(dir.resolve("borrowed"), StandardOpenOption.WRITE)) {
+      file.write(
+          ByteBuffer.allocate(1), second.stored().position() - SegmentFile.FRAME_HEADER_BYTES);
+    }
+
+    try (WriteLog log = reopened()) {
+      assertThat(readAll(log)).hasSize(1);
+      assertIsInBorrowedFile(second);
+    }
+  }
+
+  @Test
+  void aStartThatCutsNothingCopiesNothing() throws IOException {
+    try (WriteLog log = writeLog()) {
+      append(log, "bob");
+      log.markSynced();
+      assertThat(borrow(readAll(log).get(0))).isTrue();
+    }
+
+    reopened().close();
+
+    Path segment = dir.resolve("writes").resolve(SegmentFile.name(1));
+    assertThat(Files.isSameFile(segment, dir.resolve("borrowed"))).isTrue();
+  }
+
+  @Test
   void aReplicaDoesNotWriteOverReceivedFramesThatWereBorrowed() throws IOException {
     Path folder = dir.resolve("received");
     var lender = new FolderLender(folder, () -> true);
@@ -125,10 +179,16 @@ class LendingTest {
   }
 
   private WriteLog writeLog() throws IOException {
+    var random = new Random(1);
+    WriteLog.create(
+        Layout.logIn(dir.resolve("writes")), WriteLog.newHistory(0, random), Lineage.NONE, random);
+    return reopened();
+  }
+
+  private WriteLog reopened() throws IOException {
     Path folder = dir.resolve("writes");
     LogFolder plain = Layout.logIn(folder);
-    var random = new Random(1);
-    WriteLog.create(plain, WriteLog.newHistory(0, random), Lineage.NONE, random);
+    var random = new Random(2);
     var lender = new FolderLender(folder, () -> true);
     var log = new WriteLog(new LogFolder(plain.parent(), plain.name(), plain.values(), lender));
     log.prepare(new LogEnvironment(loop, loop, loop, random, SIZES, nanos -> {}));
