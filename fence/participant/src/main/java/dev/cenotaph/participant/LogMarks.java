@@ -3,7 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.participant.barrier.Barrier;
+import dev.cenotaph.participant.barrier.MarkCarrier;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.NodeCustody;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogMarks {
   private final Loop loop;
-  private final Barrier barrier;
+  private final MarkCarrier marks;
   private final CompletableFuture<Optional<LogMark>> atStart = new CompletableFuture<>();
   private @Nullable Receipts receipts;
   private @Nullable LogMark newest;
@@ -29,8 +29,8 @@ public final class LogMarks {
   private PositionSet confirmedAtStart = PositionSet.getDefaultInstance();
   private Consumer<Runnable> onceAlertsAreCommitted = Runnable::run;
 
-  LogMarks(Loop loop, Barrier barrier) {
-    this.barrier = barrier;
+  LogMarks(Loop loop, MarkCarrier marks) {
+    this.marks = marks;
     this.loop = loop;
   }
 
@@ -74,7 +74,7 @@ public final class LogMarks {
     CompletableFuture<Void> committed = new CompletableFuture<>();
     Runnable done =
         () -> {
-          barrier.reportedLost(lost);
+          marks.reportedLost(lost);
           committed.complete(null);
         };
     atStart.thenRunAsync(
@@ -94,18 +94,18 @@ public final class LogMarks {
    * @param soon whether the authority is to hear of it even if no other barrier is due
    */
   public void committed(LogMark mark, boolean soon) {
-    barrier.commits().note(mark, soon);
+    marks.commits().note(mark, soon);
   }
 
   /** Whether {@link #committed} may be given a mark that says how far the log is written. */
   public boolean membersKeepWritten() {
-    return barrier.commits().membersKeepWritten();
+    return marks.commits().membersKeepWritten();
   }
 
   /** Completes once a majority has synced what is {@link #committed} so far, which may be never. */
   public CompletableFuture<Void> commitsHeard() {
     CompletableFuture<Void> heard = new CompletableFuture<>();
-    loop.execute(() -> barrier.onceCommitsAreHeard(() -> heard.complete(null)));
+    loop.execute(() -> marks.onceCommitsAreHeard(() -> heard.complete(null)));
     return heard;
   }
 
@@ -115,13 +115,13 @@ public final class LogMarks {
    */
   public CompletableFuture<Void> gatherMarks() {
     CompletableFuture<Void> gathered = new CompletableFuture<>();
-    loop.execute(() -> barrier.gatherMarks(() -> gathered.complete(null)));
+    loop.execute(() -> marks.gather(() -> gathered.complete(null)));
     return gathered;
   }
 
   /** What the authority's members have said so far of the shard's commits. */
   public List<LogMark> membersMarks() {
-    return barrier.marks().all();
+    return marks.gathered().all();
   }
 
   /** {@code alerts} runs a step once the authority has the store's present warnings. */

@@ -186,7 +186,7 @@ public final class Participant implements FenceSource {
    * own. It changes nothing else.
    */
   public void reportTrouble(@Nullable String why) {
-    parts.seat.tell(why != null ? why : parts.barrier.syncStalled() ? SYNC_STALLED : "");
+    parts.seat.tell(why != null ? why : parts.barrier.marks().syncStalled() ? SYNC_STALLED : "");
   }
 
   /**

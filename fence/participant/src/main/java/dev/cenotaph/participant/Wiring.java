@@ -85,7 +85,7 @@ final class Wiring {
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
     FetchTurn fetches = ofNode == null ? new FetchTurn() : ofNode.fetches();
     barrier = new Barrier(loop, link, fences, fetches, pacer, lease, node);
-    logMarks = new LogMarks(loop, barrier);
+    logMarks = new LogMarks(loop, barrier.marks());
     shard = new ShardView(identity, env, this);
     orders = ofNode == null ? new OrderMemory(loop, identity, env) : ofNode.orders();
     crowded = ofNode == null ? () -> false : ofNode.crowded();

@@ -12,7 +12,6 @@ import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
-import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SyncedMark;
@@ -59,20 +58,6 @@ public final class Barrier {
 
   private static final long NOT_WAITING = Long.MIN_VALUE;
 
-  /** News of a commit waits this long for a round that is to leave anyway. */
-  private static final long NEWS_WAITS_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** The members are asked again about a sync after half of the wait so far, within these. */
-  private static final long SOONEST_ASKING_NANOS = Duration.ofMillis(1).toNanos();
-
-  private static final long LATEST_ASKING_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** After this, a member that is slower to answer may have the quicker disk. */
-  private static final Duration SLOW_SYNC = Duration.ofMillis(40);
-
-  /** By then the writes that wait for the members' disks are failing. */
-  private static final Duration STALLED_SYNC = Duration.ofSeconds(10);
-
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
@@ -83,8 +68,7 @@ public final class Barrier {
   private final Quorum quorum;
   private final BarrierTimer timer;
   private final Riders riders = new Riders();
-  private final CommitNews commits = new CommitNews();
-  private final MembersMarks marks = new MembersMarks();
+  private final MarkCarrier marks;
   private BarrierRouter router;
   private @Nullable RelayProof proof;
   private long membersVersion;
@@ -111,7 +95,6 @@ public final class Barrier {
   private long rolledBackIn;
 
   private boolean followsMajority;
-  private volatile boolean syncStalled;
 
   public Barrier(
       Loop loop,
@@ -130,7 +113,7 @@ public final class Barrier {
     this.listener = listener;
     quorum = new Quorum(fences, link.members());
     timer = new BarrierTimer(loop, pacer, this::sendIfDue);
-
+    marks = new MarkCarrier(loop, this, lease);
     chooseRoutes();
   }
 
@@ -155,7 +138,6 @@ public final class Barrier {
     incarnation = from;
     eraRound = nextRound();
     quorum.forgetOwed();
-    commits.forgetAnswers();
     marks.forgetAnswers();
     request();
   }
@@ -195,11 +177,6 @@ public final class Barrier {
     return since == NOT_WAITING ? Duration.ZERO : Duration.ofNanos(loop.nanos() - since);
   }
 
-  /** Whether the members answer, and their disks keep writes unconfirmed. Any thread may call. */
-  public boolean syncStalled() {
-    return syncStalled;
-  }
-
   /** Whether the authority has said that it is on old disks, and has passed no round since. */
   boolean rolledBack() {
     return rolledBackIn > passed;
@@ -230,60 +207,12 @@ public final class Barrier {
   }
 
   /** Any thread may call. */
-  public CommitNews commits() {
-    return commits;
-  }
-
-  /**
-   * Runs a step once a majority has synced the {@link #commits} so far, or a lease bears an outage.
-   */
-  public void onceCommitsAreHeard(Runnable then) {
-    commits.after(nextRound(), loop.nanos(), then);
-    request();
-    spareCommitsAnOutage();
-  }
-
-  /** Any thread may call. */
-  public MembersMarks marks() {
+  public MarkCarrier marks() {
     return marks;
   }
 
-  /** Gathers the {@link #marks} afresh, and runs a step once a majority's are among them. */
-  public void gatherMarks(Runnable then) {
-    marks.ask(then);
-    request();
-  }
-
-  /** Lets the members forget a mark whose loss is on record. */
-  public void reportedLost(LogMark mark) {
-    marks.reportedLost(mark);
-    requestOfAll();
-  }
-
-  private void spareCommitsAnOutage() {
-    if (lease.bearsOutage(waitedForSync())) {
-      commits.releaseAll();
-    }
-  }
-
-  private Duration waitedForSync() {
-    return commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO);
-  }
-
-  /** A member answers without waiting for its disk. A notice or a later round tells of the sync. */
-  private void settleCommits() {
-    commits.release(passed, link.members());
-    if (passed == sent) {
-      commits.awaitingSync(passed, loop.nanos()).ifPresent(this::askAgain);
-    }
-  }
-
-  private void askAgain(Duration waited) {
-    long pause = Math.max(SOONEST_ASKING_NANOS, waited.toNanos() / 2);
-    if (commits.awaitsNotices(sent)) {
-      pause = Math.max(pause, SLOW_SYNC.minus(waited).toNanos());
-    }
-    requestAt(loop.nanos() + Math.min(pause, LATEST_ASKING_NANOS));
+  int members() {
+    return link.members();
   }
 
   /** Sends the next round as soon as the pacer allows. */
@@ -300,7 +229,7 @@ public final class Barrier {
 
   /** Whether it waits for nothing, and has no lease to renew. */
   public boolean isIdle() {
-    return passed == sent && lease.longestMs() == 0 && !commits.needsRound();
+    return passed == sent && lease.longestMs() == 0 && !marks.commits().needsRound();
   }
 
   /**
@@ -310,16 +239,10 @@ public final class Barrier {
    */
   public void tick(boolean resting) {
     loop.checkOnLoop();
-    spareCommitsAnOutage();
-    // Silent members are an outage, which has reports of its own.
-    syncStalled =
-        waitedForSync().compareTo(STALLED_SYNC) >= 0 && waitingFor().compareTo(STALLED_SYNC) < 0;
-    if (router.needsRoundToAll(passed < sent, resting)
-        || marks.isDue(link.members(), loop.nanos())) {
+    if (router.needsRoundToAll(passed < sent, resting)) {
       requestOfAll();
-    } else if (commits.needsRound()) {
-      requestAt(loop.nanos() + NEWS_WAITS_NANOS);
     }
+    marks.tick();
   }
 
   /**
@@ -331,14 +254,13 @@ public final class Barrier {
       eraRound = nextRound();
       quorum.regroup(link.members());
       riders.forgetEndorsements();
-      commits.forgetAnswers();
       marks.forgetAnswers();
       chooseRoutes();
       timer.want(loop.nanos());
     }
   }
 
-  private void requestOfAll() {
+  void requestOfAll() {
     router.sendNextToAll();
     request();
   }
@@ -390,16 +312,7 @@ public final class Barrier {
       request.setNonce(proof.nonce(sent));
     }
     riders.board(request);
-    commits.board(request);
-    marks.board(request);
-    if (marks.isDue(link.members(), loop.nanos())) {
-      router.sendNextToAll();
-      marks.askIn(request, loop.nanos());
-    } else if (passed == 0) {
-      // A copy that stays out never compares, but its repair reports how far the log had gone.
-      marks.askIn(request, loop.nanos());
-    }
-    if (waitedForSync().compareTo(SLOW_SYNC) >= 0) {
+    if (marks.board(request)) {
       router.sendNextToAll();
     }
     lease.sending(request);
@@ -453,15 +366,13 @@ public final class Barrier {
 
   private void receiveSynced(int number, SyncedMark synced) {
     if (membersVersion == link.membersVersion() && synced.getRound() >= eraRound) {
-      commits.heard(number, synced);
-      commits.release(passed, link.members());
+      marks.heard(number, synced);
     }
   }
 
   private void receiveCurrent(int number, BarrierReply reply) {
     router.memberAnswered(number, reply.getRound());
-    commits.heard(number, reply);
-    marks.heard(number, reply, link.members());
+    marks.heard(number, reply);
     if (proof != null) {
       proof.learn(number, reply);
     }
@@ -507,7 +418,7 @@ public final class Barrier {
         || (followsMajority && appliedByMajority() > applied)) {
       listener.advanced();
     }
-    settleCommits();
+    marks.settle();
   }
 
   private void receiveRelayed(BarrierReply reply) {
@@ -525,8 +436,8 @@ public final class Barrier {
       pass(reply.getRound());
       router.passedByRelay(passed);
       listener.advanced();
-      commits.heardRelayed(reply);
-      settleCommits();
+      marks.commits().heardRelayed(reply);
+      marks.settle();
     }
   }
 
