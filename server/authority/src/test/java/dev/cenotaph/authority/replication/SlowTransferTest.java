@@ -3,16 +3,22 @@ package dev.cenotaph.authority.replication;
 import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.ratis.grpc.util.StreamObserverWithTimeout;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -31,6 +37,8 @@ class SlowTransferTest {
 
   private final CompletableFuture<Boolean> stalled = new CompletableFuture<>();
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+  private final Map<Long, Stopwatch> failedByTerm = new ConcurrentHashMap<>();
+  private final CompletableFuture<Duration> untilSecondTransfer = new CompletableFuture<>();
   private int commands;
 
   @Test
@@ -91,18 +99,11 @@ class SlowTransferTest {
       int leader = start(cluster);
       int emptied = emptyFollowerOf(cluster, leader);
       CodeInjectionForTesting.put(
-          CHUNK_ARRIVES,
-          (local, remote, request) -> {
-            var chunk = ((InstallSnapshotRequestProto) request[0]).getSnapshotChunk();
-            if (stalled.complete(true)) {
-              throw new IllegalStateException("The first transfer fails");
-            }
-            return chunk.getRequestIndex() == 0 && released.complete(true);
-          });
+          CHUNK_ARRIVES, (local, remote, request) -> failEachTermsFirstTransfer(request[0]));
       try {
         cluster.start(emptied);
-        Cluster.await("the first transfer", stalled::isDone);
-        assertThat(released).succeedsWithin(CHUNK_TIMEOUT.minusSeconds(2));
+        Cluster.await("one leader's second transfer", untilSecondTransfer::isDone);
+        assertThat(untilSecondTransfer.join()).isLessThan(CHUNK_TIMEOUT.minusSeconds(9));
         assertThat(cluster.read(emptied)).hasSize(commands);
       } finally {
         CodeInjectionForTesting.remove(CHUNK_ARRIVES);
@@ -132,6 +133,33 @@ class SlowTransferTest {
       throw new IllegalStateException("The chunk is lost");
     }
     return true;
+  }
+
+  /**
+   * Ratis notices a failure that comes while it still has room, and a new leader starts a transfer
+   * of its own. Neither would show anything.
+   */
+  private boolean failEachTermsFirstTransfer(Object request) {
+    var install = (InstallSnapshotRequestProto) request;
+    if (install.getSnapshotChunk().getRequestIndex() > 0) {
+      return true;
+    }
+    Stopwatch sinceFailure = failedByTerm.get(install.getLeaderTerm());
+    if (sinceFailure != null) {
+      return untilSecondTransfer.complete(sinceFailure.elapsed());
+    }
+    while (!Context.current().isCancelled() && !aSenderWaitsForRoom()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+    failedByTerm.put(install.getLeaderTerm(), Stopwatch.createStarted());
+    throw new IllegalStateException("The first transfer fails");
+  }
+
+  private static boolean aSenderWaitsForRoom() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(thread -> thread.getKey().getState() == Thread.State.TIMED_WAITING)
+        .flatMap(thread -> Stream.of(thread.getValue()))
+        .anyMatch(frame -> frame.getClassName().equals(StreamObserverWithTimeout.class.getName()));
   }
 
   private boolean arrives(Object request) {
