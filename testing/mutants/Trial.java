@@ -1,4 +1,6 @@
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
+import java.util.concurrent.ExecutorService;
+import java.lang.reflect.Field;
 import static org.junit.platform.launcher.MethodFilter.includeMethodNamePatterns;
 
 import java.io.BufferedReader;
@@ -44,7 +46,7 @@ final class Trial {
       Pattern.compile(
           "ForkJoinPool.commonPool.*|process reaper.*|CompletableFutureDelayScheduler"
               + "|Cleaner-\\d+|grpc-(default|shared|timer).*|globalEventExecutor.*|PostgreSQL-JDBC.*"
-              + "|HttpClient-.*|timers|(accept|frames|grpc|log|pulse)-\\d+-\\d+");
+              + "|HttpClient-.*|(accept|frames|grpc|log|pulse)-\\d+-\\d+");
 
   /** Each check may leave such a pool behind, and its classes with it. */
   private static final int MOST_CHECKS = 25;
@@ -80,7 +82,15 @@ final class Trial {
     } finally {
       System.setProperties(properties);
       Thread.interrupted();
+      stopTimers(loader);
     }
+  }
+
+  /** A loop that a check has left open must not wake during a later one. */
+  private static void stopTimers(ClassLoader loader) throws ReflectiveOperationException {
+    Field alarms = loader.loadClass("dev.cenotaph.core.ThreadLoop").getDeclaredField("ALARMS");
+    alarms.setAccessible(true);
+    ((ExecutorService) alarms.get(null)).shutdownNow();
   }
 
   private static String test(Class<?> type, String method) {

@@ -209,17 +209,17 @@ class BorrowedValuesTest {
 
   @Test
   void aPurgeThatMeetsABadBlockHasTheCopyMended() throws Exception {
-    try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING)) {
+    try (var shard = new ThreeCopies(dir, StoreKind.APPEND_LOG, NO_TRIMMING)) {
       TestNode primary = shard.primary();
       TestNode hurt = shard.followers().get(0);
       primary.put("bob", 0, 5);
       primary.write("ann", "k", text(ANNS));
       hurt.awaitCaughtUpWith(primary);
       shard.erased.add("gone");
-      // The purge moves the values into the table, so that the log is not the first to fail.
+      // This moves the values into the engine's own files, so the log will have no bad block.
       hurt.purge(Throttle.NONE);
-      TestNode.damage(hurt.layout().data(), ANNS);
-      shard.erased.add("too");
+      TestNode.damage(hurt.layout().data(), IN_THIRD_ROW);
+      shard.erased.add("ann");
 
       assertThatThrownBy(() -> hurt.purge(Throttle.NONE)).isInstanceOf(IOException.class);
 

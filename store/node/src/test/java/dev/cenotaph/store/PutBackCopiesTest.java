@@ -120,23 +120,13 @@ class PutBackCopiesTest {
     shard.nodes.forEach(node -> node.record.committed = List.of(ahead));
     startThePairOnOldDisks();
 
-    TestNode primary = primaryThatConfirmsAWrite();
+    TestNode primary = shard.primary();
+    primary.put("bob", 0, 1);
 
     assertThat(primary.alerts()).contains("WRITES_LOST", "offset 6 that may have been confirmed");
     assertThat(primary.record.losses).containsOnlyKeys(ahead);
-    until(
-        () -> {
-          TestNode leading = shard.primary();
-          leading.store().recall(told);
-          return leading.alerts().contains("A writer knows of confirmed writes");
-        });
-  }
-
-  /** A primary whose disk stalls hands over, and the write's outcome is then unknown. */
-  private TestNode primaryThatConfirmsAWrite() throws Exception {
-    TestNode primary = shard.primary();
-    boolean confirmed = primary.write("bob", "row", TestNode.text("1")).equals(TestNode.ACCEPTED);
-    return confirmed ? primary : primaryThatConfirmsAWrite();
+    primary.store().recall(told);
+    assertThat(primary.alerts()).contains("A writer knows of confirmed writes");
   }
 
   @Test

@@ -68,7 +68,8 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
     members.keepAsking(all, inbox);
     SimLoop reads = process.loop("reads");
     fences = new Fences(all.fences().world(), all.map().id());
-    Chains.Walk acts = all.chains().new Walk(Log.FENCES);
+    var fenceHistory = new Chains.History();
+    Chains.Walk acts = all.chains().new Walk(Log.FENCES, fenceHistory);
     fences.watch(
         () -> {
           View view = fences.state.view();
@@ -76,9 +77,19 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
           all.reached(view);
           acts.extend(Lists.transform(view.acts(acts.position(), Integer.MAX_VALUE), Entry::of));
           // The registry's entries are derived afresh at each read, so all are checked again.
-          all.chains().new Walk(Log.REGISTRY).extend(Entry.ofRegistry(RegistryLines.of(view)));
+          all.chains().new Walk(Log.REGISTRY, fenceHistory)
+              .extend(Entry.ofRegistry(RegistryLines.of(view)));
         });
-    fenceGroup = new RaftMember(all.fences(), process, disks.fences(), members, fences::apply);
+    fenceGroup =
+        new RaftMember(
+            all.fences(),
+            process,
+            disks.fences(),
+            members,
+            command -> {
+              fenceHistory.add(command);
+              return fences.apply(command);
+            });
 
     AuthorityNode.Loops loops = new AuthorityNode.Loops(process.loop("changes"), reads);
     node =
@@ -92,7 +103,8 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
             loops);
 
     AuditState events = new AuditState(new MemoryTable());
-    Chains.Walk refusals = all.chains().new Walk(Log.REFUSALS);
+    var auditHistory = new Chains.History();
+    Chains.Walk refusals = all.chains().new Walk(Log.REFUSALS, auditHistory);
     auditGroup =
         new RaftMember(
             all.audit(),
@@ -100,6 +112,7 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
             disks.audit(),
             members,
             command -> {
+              auditHistory.add(command);
               events.apply(command);
               refusals.extend(
                   Lists.transform(
