@@ -58,7 +58,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final ThreadLoop control;
   private final ThreadLoop feed = new ThreadLoop("copy-feed");
   private final ThreadLoop apply = new ThreadLoop("log-apply");
-  private final LogThreads threads = new LogThreads();
+  private final LogThreads threads;
   private final CopyContext context;
   private final CopyLog log;
 
@@ -89,6 +89,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     Recovery.Result recovered =
         Recovery.recover(context.writeLog(), new ClosedData(context), new SecureRandom());
     this.context = context;
+threads = new LogThreads(context.identity().store().kind(), context.syncs());
     network = NetworkThread.shared(context.identity().shard());
     control = ThreadLoop.sharing(network.executor());
     replicas = new KnownReplicas(context);
