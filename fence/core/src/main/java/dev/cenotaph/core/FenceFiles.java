@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class FenceFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FenceLog.class);
   private static final int LOAD_AT_ONCE = 16;
+  private static final int RECENT_HEADS = 64;
 
   private final Disk disk;
   private final byte[] origin;
@@ -34,6 +36,10 @@ final class FenceFiles implements AutoCloseable {
 
   /** Held by whoever appends. It is not the lock of a sync, which a loop must never wait for. */
   private final Object appending = new Object();
+
+  /** A node's copies ask for the same few heads, each of which takes a block to work out. */
+  private final AtomicReferenceArray<@Nullable LogHead> recentHeads =
+      new AtomicReferenceArray<>(RECENT_HEADS);
 
   private long indexed;
   private int syncedSegments;
@@ -77,7 +83,14 @@ final class FenceFiles implements AutoCloseable {
     if (position == now.getPosition()) {
       return now;
     }
-    return head(position, position == 0 ? origin : segment(position).hashThrough(slot(position)));
+    int place = (int) (position % RECENT_HEADS);
+    LogHead known = recentHeads.get(place);
+    if (known == null || known.getPosition() != position) {
+      known =
+          head(position, position == 0 ? origin : segment(position).hashThrough(slot(position)));
+      recentHeads.set(place, known);
+    }
+    return known;
   }
 
   /** The positions, ascending, that may hold fences of an id with this hash. */

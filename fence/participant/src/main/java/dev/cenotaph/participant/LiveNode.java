@@ -9,9 +9,11 @@ import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.gate.GateMemory;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
+import dev.cenotaph.participant.rpc.SharedBarriers;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -41,6 +43,7 @@ public final class LiveNode implements AutoCloseable {
   private final ThreadLoop saver = new ThreadLoop("witness");
   private final GrpcAuthorityLink link;
   private final Witness witness;
+  private final SharedBarriers barriers;
   private final OrderMemory orders;
   private final Disk spoolDisk;
   private final ThreadLoop memorySaver = new ThreadLoop("shard-memory");
@@ -59,6 +62,13 @@ public final class LiveNode implements AutoCloseable {
     loop = ThreadLoop.sharing(thread.executor());
     link = new GrpcAuthorityLink(setting.config, thread, setting.metrics);
     link.keepCurrent(setting.grants);
+    barriers =
+        new SharedBarriers(
+            loop,
+            Channels.peers(setting.config, thread),
+            setting.metrics,
+            () -> views > 1 && setting.level.getAsInt() >= Levels.OF_0_6);
+
     spoolDisk = new FolderDisk(spoolFolder);
     orders = new OrderMemory(loop, LiveSpool.home(setting.config), spoolDisk, memorySaver);
     witness =
@@ -77,7 +87,13 @@ public final class LiveNode implements AutoCloseable {
     var parts =
         new NodeParts(
             witness, view, fetches, memory, orders, memorySaver, () -> views > FEW_COPIES);
-    var live = new LiveParticipant(setting.config, copy, store, setting.metrics, spool, parts);
+    var live =
+        new LiveParticipant(
+            setting.config,
+            copy,
+            store,
+            setting.metrics,
+            new LiveParticipant.Shared(spool.shipper(), parts, barriers));
     live.keepCurrent(setting.grants);
     return live;
   }

@@ -7,6 +7,7 @@ import dev.cenotaph.participant.audit.SpoolShipper;
 import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
+import dev.cenotaph.participant.rpc.SharedBarriers;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.NetworkThread;
@@ -64,6 +65,12 @@ public final class LiveParticipant implements AutoCloseable {
     }
   }
 
+  /** What it shares with the rest of its process. */
+  record Shared(
+      @Nullable SpoolShipper spool, @Nullable NodeParts node, @Nullable SharedBarriers barriers) {
+    static final Shared NOTHING = new Shared(null, null, null);
+  }
+
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
   private final List<Meter> gauges = new ArrayList<>();
   private final NetworkThread gateThread;
@@ -82,7 +89,7 @@ public final class LiveParticipant implements AutoCloseable {
       MeterRegistry metrics) {
     NoRows none = new NoRows();
     Store store = new Store(none, none, errands, fenceFolder, spoolFolder);
-    var live = new LiveParticipant(config, identity, store, metrics, false, null, null);
+    var live = new LiveParticipant(config, identity, store, metrics, false, Shared.NOTHING);
     live.participant.open();
     return live;
   }
@@ -93,23 +100,24 @@ public final class LiveParticipant implements AutoCloseable {
 
   /** With {@code standby}, it begins as {@link Participant#standBy} does. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, boolean standby) {
-    this(config, Identity.of(config), store, metrics, standby, null, null);
+    this(config, Identity.of(config), store, metrics, standby, Shared.NOTHING);
   }
 
   /** For a node that already has the store's spool folder open, and that closes it later. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, LiveSpool spool) {
-    this(config, Identity.of(config), store, metrics, false, spool.shipper(), null);
+    this(
+        config,
+        Identity.of(config),
+        store,
+        metrics,
+        false,
+        new Shared(spool.shipper(), null, null));
   }
 
   /** For one of a node's copies. */
   LiveParticipant(
-      NodeConfig config,
-      Identity identity,
-      Store store,
-      MeterRegistry metrics,
-      LiveSpool spool,
-      NodeParts node) {
-    this(config, identity, store, metrics, false, spool.shipper(), node);
+      NodeConfig config, Identity identity, Store store, MeterRegistry metrics, Shared shared) {
+    this(config, identity, store, metrics, false, shared);
   }
 
   private LiveParticipant(
@@ -118,12 +126,12 @@ public final class LiveParticipant implements AutoCloseable {
       Store store,
       MeterRegistry metrics,
       boolean standby,
-      @Nullable SpoolShipper sharedSpool,
-      @Nullable NodeParts node) {
+      Shared shared) {
+    NodeParts node = shared.node;
     this.metrics = metrics;
     crowded = node == null ? () -> false : node.crowded();
     gateThread = NetworkThread.shared(identity.shard());
-    link = new GrpcAuthorityLink(config, gateThread, metrics);
+    link = new GrpcAuthorityLink(config, gateThread, metrics, shared.barriers);
     Environment env =
         new Environment(
             this::newLoop,
@@ -133,7 +141,7 @@ public final class LiveParticipant implements AutoCloseable {
             link,
             new SecureRandom(),
             metrics,
-            sharedSpool,
+            shared.spool,
             node);
     var storage = new Participant.Storage(store.engine, store.verifier, store.custody, store.disk);
     participant =

@@ -3,6 +3,7 @@ package dev.cenotaph.participant.rpc;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.participant.barrier.NodeRounds;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -38,10 +39,7 @@ import dev.cenotaph.protocol.v1.WitnessGrpc;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
-import io.grpc.stub.ClientCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,7 +55,6 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private static final Duration CALL_DEADLINE = Duration.ofSeconds(10);
   private static final long CLOSE_WAIT_MS = 200;
-  private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ClusterMap cluster;
   private final Function<NodeSpec, Member> connect;
@@ -65,6 +62,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private final String self;
   private final boolean secondAgent;
   private final NodeAddress address;
+  private final @Nullable SharedBarriers shared;
 
   /** The authority's members in the order of their list, and then the relay. */
   private volatile List<Member> members = List.of();
@@ -77,18 +75,23 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private volatile Grants grants = new Grants(List.of());
 
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
+    this(config, thread, meters, null);
+  }
+
+  /** For one of a node's copies, whose barriers join the node's once those are wanted. */
+  public GrpcAuthorityLink(
+      NodeConfig config,
+      NetworkThread thread,
+      MeterRegistry meters,
+      @Nullable SharedBarriers shared) {
+    this.shared = shared;
     self = config.self().identity();
     secondAgent = config.self().standby();
     address =
         config.self().address().toBuilder().setZone(Strings.nullToEmpty(config.zone())).build();
     cluster = config.cluster();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
-    connect =
-        node ->
-            new Member(
-                node.name(),
-                dial.apply(node),
-                meters.timer("cenotaph.barrier.round.trip", "member", node.name()));
+    connect = node -> new Member(node, dial.apply(node), meters);
     relay = config.relay() == null ? null : connect.apply(cluster.node(config.relay()));
     renumber(Membership.configured(cluster));
   }
@@ -131,7 +134,8 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
       return;
     }
     Map<String, Member> spare =
-        new HashMap<>(Maps.uniqueIndex(members.subList(0, authorityNodes), member -> member.name));
+        new HashMap<>(
+            Maps.uniqueIndex(members.subList(0, authorityNodes), member -> member.spec.name()));
     List<Member> next = new ArrayList<>();
     for (String name : now.names()) {
       Member kept = spare.remove(name);
@@ -146,7 +150,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     }
     members = List.copyOf(next);
     membersVersion = now.version();
-    spare.values().forEach(gone -> gone.channel.shutdownNow());
+    spare.values().forEach(Member::close);
   }
 
   @Override
@@ -221,7 +225,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    members.forEach(member -> member.channel.shutdownNow());
+    members.forEach(Member::close);
     // Closing a TLS connection takes further turns of the network thread, which is stopped next.
     try {
       for (Member member : members) {
@@ -233,73 +237,58 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   }
 
   private final class Member {
-    private final String name;
+    private final NodeSpec spec;
     private final ManagedChannel channel;
-    private final RoundTrips roundTrips;
-    private volatile @Nullable ClientCallStreamObserver<BarrierRequest> stream;
+    private final BarrierCall own;
+    private volatile NodeRounds.@Nullable Seat seat;
     private volatile int number;
-    private volatile boolean broken = true;
-    private long triedAt = System.nanoTime() - RECONNECT_NANOS;
+    private boolean gone;
 
-    Member(String name, ManagedChannel channel, Timer roundTrip) {
-      this.name = name;
-      roundTrips = new RoundTrips(roundTrip, System::nanoTime);
+    Member(NodeSpec spec, ManagedChannel channel, MeterRegistry meters) {
+      this.spec = spec;
       this.channel = channel;
+      own = new BarrierCall(spec.name(), channel, meters, this::receive);
     }
 
     void send(BarrierRequest request) {
-      boolean opened = broken && mayReconnect();
-      if (opened) {
-        broken = false;
-        roundTrips.abandon();
-        stream =
-            (ClientCallStreamObserver<BarrierRequest>)
-                ParticipationGrpc.newStub(channel).barrier(new Replies());
+      if (seat == null && shared != null && shared.areWanted() && spec.store() == null) {
+        join(shared);
       }
-      ClientCallStreamObserver<BarrierRequest> current = stream;
-      // A request that would only queue is dropped; the barrier asks again.
-      if (current != null && !broken && (opened || current.isReady())) {
-        roundTrips.sending(request.getRound());
-        current.onNext(request);
+
+      NodeRounds.Seat taken = seat;
+      if (taken == null) {
+        own.send(request);
+      } else {
+        taken.send(request);
       }
+    }
+
+    private synchronized void join(SharedBarriers node) {
+      if (!gone) {
+        own.end();
+        seat = node.seat(spec, this::receive);
+      }
+    }
+
+    private void receive(BarrierReply reply) {
+      if (reply.hasTokens() && spec.store() == null) {
+        learn(reply.getTokens());
+      }
+      listener.accept(reply, number);
     }
 
     <Q, R> CompletionStage<R> call(MethodDescriptor<Q, R> method, Q request) {
       if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
-        mayReconnect();
+        own.mayReconnect();
       }
       return UnaryCalls.call(channel, method, request, CALL_DEADLINE);
     }
 
-    private boolean mayReconnect() {
-      long now = System.nanoTime();
-      if (now - triedAt < RECONNECT_NANOS) {
-        return false;
-      }
-      triedAt = now;
-      channel.resetConnectBackoff();
-      return true;
-    }
-
-    private final class Replies implements StreamObserver<BarrierReply> {
-
-      @Override
-      public void onNext(BarrierReply reply) {
-        roundTrips.answered(reply.getRound());
-        if (reply.hasTokens() && !Member.this.equals(relay)) {
-          learn(reply.getTokens());
-        }
-        listener.accept(reply, number);
-      }
-
-      @Override
-      public void onError(Throwable error) {
-        broken = true;
-      }
-
-      @Override
-      public void onCompleted() {
-        broken = true;
+    synchronized void close() {
+      gone = true;
+      channel.shutdownNow();
+      if (shared != null && seat != null) {
+        shared.leave(spec, seat);
       }
     }
   }

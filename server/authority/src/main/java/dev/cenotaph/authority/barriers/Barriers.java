@@ -12,6 +12,8 @@ import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.CopyReply;
+import dev.cenotaph.protocol.v1.CopyRound;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.Fence;
@@ -21,11 +23,13 @@ import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SyncedMark;
 import dev.cenotaph.protocol.v1.TokenList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -84,28 +88,104 @@ public final class Barriers {
    * @param notices must not block
    */
   public Optional<BarrierReply> answer(BarrierRequest request, Consumer<BarrierReply> notices) {
-    Optional<BarrierReply> answer = answer(request);
-    if (!request.getAwaitsSync() || answer.isEmpty() || !answer.get().hasSyncedOnlyTo()) {
-      return answer;
+    return answer(request).map(reply -> tellingOfSync(request, reply, notices));
+  }
+
+  private BarrierReply tellingOfSync(
+      BarrierRequest request, BarrierReply reply, Consumer<BarrierReply> notices) {
+    if (!request.getAwaitsSync() || !reply.hasSyncedOnlyTo()) {
+      return reply;
     }
+
     long round = request.getRound();
     commits.tellWhenSynced(
         request.getFrom(),
         request.getCommitted(),
-        answer.get().getSyncedOnlyTo(),
+        reply.getSyncedOnlyTo(),
         offset -> {
           SyncedMark.Builder synced = SyncedMark.newBuilder().setRound(round).setOffset(offset);
           notices.accept(BarrierReply.newBuilder().setSynced(synced).build());
         });
-    return Optional.of(answer.get().toBuilder().setWillTellSynced(true).build());
+    return reply.toBuilder().setWillTellSynced(true).build();
+  }
+
+  /**
+   * Answers a node's round, as if each of its copies had asked alone. Those in good standing with
+   * no lease share one answer, and each of the others gets its own.
+   *
+   * @param notices for each seat
+   */
+  public List<BarrierReply> answerEach(
+      BarrierRequest round, LongFunction<Consumer<BarrierReply>> notices) {
+    BarrierRequest common = round.toBuilder().clearCopies().clearRound().build();
+    checkRange(round);
+    round.getCopiesList().forEach(copy -> checkRange(copy.getOwn()));
+
+    List<CopyRound> apart = new ArrayList<>();
+    List<BarrierReply> answers = new ArrayList<>(1);
+    boolean mayShare = check.cleared() && isPlain(common);
+    replica
+        .read(view -> sharedAnswer(view, round, mayShare, apart, notices))
+        .filter(shared -> shared.getCopiesCount() > 0)
+        .ifPresent(answers::add);
+
+    for (CopyRound copy : apart) {
+      answer(common.toBuilder().mergeFrom(copy.getOwn()).build(), notices.apply(copy.getSeat()))
+          .map(own -> CopyReply.newBuilder().setSeat(copy.getSeat()).setOwn(own))
+          .map(own -> BarrierReply.newBuilder().setRound(round.getRound()).addCopies(own).build())
+          .ifPresent(answers::add);
+    }
+    return answers;
+  }
+
+  private static boolean isPlain(BarrierRequest request) {
+    return request.getLease().getLengthMs() == 0
+        && !request.getLease().getStarting()
+        && !request.getWantsClock();
+  }
+
+  /** Adds the copies that cannot share it to {@code apart}. */
+  private BarrierReply sharedAnswer(
+      View view,
+      BarrierRequest round,
+      boolean mayShare,
+      List<CopyRound> apart,
+      LongFunction<Consumer<BarrierReply>> notices) {
+    BarrierReply.Builder shared = BarrierReply.newBuilder();
+    for (CopyRound copy : round.getCopiesList()) {
+      BarrierRequest own = copy.getOwn();
+      if (mayShare && standing(view, own) == Standing.CURRENT && !mayHoldLease(view, own)) {
+        BarrierReply part = addOwnPart(BarrierReply.newBuilder(), view, own).build();
+        shared.addCopies(
+            CopyReply.newBuilder()
+                .setSeat(copy.getSeat())
+                .setOwn(tellingOfSync(own, part, notices.apply(copy.getSeat()))));
+      } else {
+        apart.add(copy);
+      }
+    }
+
+    if (shared.getCopiesCount() > 0) {
+      addCommonPart(shared, view, round).setRound(round.getRound()).setStanding(Standing.CURRENT);
+    }
+    return shared.build();
+  }
+
+  private static boolean mayHoldLease(View view, BarrierRequest request) {
+    return !view.longestLeasesMs().isEmpty()
+        && view.longestLeasesMs().containsKey(CopyId.of(request.getFrom()).name());
+  }
+
+  private static void checkRange(BarrierRequest request) {
+    checkArgument(request.getRound() != 0, "A barrier's round starts at 1");
+    checkArgument(request.getPosition() >= 0, "A barrier's position is out of range");
+    Leases.checkLength(request.getLease().getLengthMs());
   }
 
   /** Empty if this node must stay silent. */
   public Optional<BarrierReply> answer(BarrierRequest request) {
-    checkArgument(request.getRound() != 0, "A barrier's round starts at 1");
-    checkArgument(request.getPosition() >= 0, "A barrier's position is out of range");
+    checkRange(request);
     checkArgument(request.getRidersCount() <= Endorser.MAX_RIDERS, "A barrier has too many riders");
-    Leases.checkLength(request.getLease().getLengthMs());
     if (!replica.group().caughtUp()) {
       return Optional.empty();
     }
@@ -218,10 +298,16 @@ public final class Barriers {
       // A retired store has no need to know who is erased.
       return BarrierReply.newBuilder().setRound(request.getRound()).setStanding(standing).build();
     }
+    BarrierReply.Builder reply = BarrierReply.newBuilder().setStanding(standing);
+    return addOwnPart(addCommonPart(reply, view, request), view, request).build();
+  }
+
+  /** What is the same for all the copies of a node that hold the same fences and orders. */
+  private BarrierReply.Builder addCommonPart(
+      BarrierReply.Builder reply, View view, BarrierRequest request) {
     long after = request.getPosition();
     List<Fence> fences =
         view.fences(after, Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences())));
-    BarrierReply.Builder reply = BarrierReply.newBuilder();
     Directives directives = view.directives(request.getFrom().getNode());
     if (directives.getVersion() > request.getDirectivesVersion()) {
       reply.setDirectives(directives);
@@ -234,6 +320,35 @@ public final class Barriers {
     if (members.getVersion() > request.getMembersVersion()) {
       reply.setMembers(members);
     }
+    if (view.roster() > request.getRoster()) {
+      reply.addAllStoresInService(view.storesInService());
+    }
+    if (!request.getNonce().isEmpty()) {
+      reply.setRelayKey(endorser.keyOf(request.getFrom().getNode()));
+    }
+    if (view.controls().holds().rollback().isEmpty()) {
+      for (Rider rider : request.getRidersList()) {
+        Endorsement.Builder endorsement =
+            endorser.endorse(rider, view.head(), view.roster()).toBuilder();
+        if (rider.hasCommitted() && view.standing(rider.getFrom()) == Standing.CURRENT) {
+          commits.note(rider.getFrom(), rider.getCommitted());
+          commits
+              .syncedOnlyTo(rider.getFrom(), rider.getCommitted())
+              .ifPresent(endorsement::setSyncedOnlyTo);
+        }
+        reply.addEndorsements(endorsement);
+      }
+    }
+    return reply
+        .setRoster(view.roster())
+        .setApplied(view.position())
+        .addAllFences(fences)
+        .setThrough(fences.isEmpty() ? view.head() : view.headAt(after + fences.size()));
+  }
+
+  /** The copy's shard and its marks. */
+  private BarrierReply.Builder addOwnPart(
+      BarrierReply.Builder reply, View view, BarrierRequest request) {
     CopyId copy = CopyId.of(request.getFrom());
     ShardState shard = view.shards().state(copy);
     if (shard.getVersion() > request.getShardVersion()) {
@@ -258,32 +373,6 @@ public final class Barriers {
             .ifPresent(reply::setSyncedOnlyTo);
       }
     }
-    if (view.roster() > request.getRoster()) {
-      reply.addAllStoresInService(view.storesInService());
-    }
-    if (!request.getNonce().isEmpty()) {
-      reply.setRelayKey(endorser.keyOf(request.getFrom().getNode()));
-    }
-    if (view.controls().holds().rollback().isEmpty()) {
-      for (Rider rider : request.getRidersList()) {
-        Endorsement.Builder endorsement =
-            endorser.endorse(rider, view.head(), view.roster()).toBuilder();
-        if (rider.hasCommitted() && view.standing(rider.getFrom()) == Standing.CURRENT) {
-          commits.note(rider.getFrom(), rider.getCommitted());
-          commits
-              .syncedOnlyTo(rider.getFrom(), rider.getCommitted())
-              .ifPresent(endorsement::setSyncedOnlyTo);
-        }
-        reply.addEndorsements(endorsement);
-      }
-    }
-    return reply
-        .setRound(request.getRound())
-        .setStanding(standing)
-        .setRoster(view.roster())
-        .setApplied(view.position())
-        .addAllFences(fences)
-        .setThrough(fences.isEmpty() ? view.head() : view.headAt(after + fences.size()))
-        .build();
+    return reply.setRound(request.getRound());
   }
 }

@@ -5,30 +5,39 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.authority.barriers.Barriers;
 import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.rpc.ServedStream;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.CopyReply;
+import dev.cenotaph.protocol.v1.CopyRound;
+import dev.cenotaph.protocol.v1.Incarnation;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * One store node's stream of barriers. While the node is not reading, no further request is taken
- * and its notices are merged into one. Notices come from another thread than requests.
+ * and each copy's notices are merged into one. Notices come from other threads than requests.
  */
 final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
   private static final int MAX_COPIES = 10_000;
 
+  /** That of a copy which sends rounds of its own. */
+  private static final long NO_SEAT = 0;
+
+  /** A copy's latest seat, and what ends its notices. */
+  private record Listening(long seat, Runnable end) {}
+
   private final Barriers barriers;
   private final Grant caller;
-
-  /** Ends the notices for each copy that has spoken on this stream. */
-  private final Map<CopyId, Runnable> listening = new HashMap<>();
-
+  private final Executor network = NetworkThread.current();
+  private final Map<CopyId, Listening> listening = new HashMap<>();
+  private final Map<Long, BarrierReply> notices = new HashMap<>();
   private boolean ended;
-  private @Nullable BarrierReply notice;
   private boolean requested;
 
   BarrierStream(Barriers barriers, Grant caller, ServerCallStreamObserver<BarrierReply> replies) {
@@ -39,46 +48,83 @@ final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
     replies.setOnReadyHandler(this::resume);
   }
 
+  /** Reading fences can take milliseconds, so answers are made outside the notices' lock. */
   @Override
   protected void receive(BarrierRequest request) {
     ParticipationService.requireSelf(caller, request.getFrom().getNode());
-    listen(CopyId.of(request.getFrom()));
-    // Reading fences can take milliseconds, so it stays outside the lock that notices need.
-    send(barriers.answer(request, this::offer));
+    if (request.getCopiesCount() == 0) {
+      listen(request.getFrom(), NO_SEAT);
+      send(barriers.answer(request, noticesTo(NO_SEAT)).stream().toList());
+      return;
+    }
+
+    checkArgument(request.getCopiesCount() <= MAX_COPIES, "A round has too many copies");
+    for (CopyRound each : request.getCopiesList()) {
+      checkArgument(each.getSeat() != NO_SEAT, "A seat's number starts at 1");
+      ParticipationService.requireSelf(caller, each.getOwn().getFrom().getNode());
+      listen(each.getOwn().getFrom(), each.getSeat());
+    }
+    send(barriers.answerEach(request, this::noticesTo));
   }
 
   @Override
   protected synchronized void onEnd() {
     ended = true;
-    listening.values().forEach(Runnable::run);
+    listening.values().forEach(each -> each.end.run());
   }
 
-  private synchronized void listen(CopyId copy) {
-    if (!ended && !listening.containsKey(copy)) {
-      checkArgument(listening.size() < MAX_COPIES, "A stream serves at most %s copies", MAX_COPIES);
-      listening.put(copy, barriers.listen(copy, this::offer));
+  private synchronized void listen(Incarnation from, long seat) {
+    CopyId copy = CopyId.of(from);
+    Listening before = listening.get(copy);
+    if (ended || (before != null && before.seat >= seat)) {
+      return;
     }
+
+    if (before != null) {
+      before.end.run();
+    }
+    listening.put(copy, new Listening(seat, barriers.listen(copy, noticesTo(seat))));
+    checkArgument(listening.size() <= MAX_COPIES, "A stream serves at most %s copies", MAX_COPIES);
   }
 
-  private synchronized void send(Optional<BarrierReply> answer) {
-    answer.ifPresent(replies::onNext);
+  private synchronized void send(List<BarrierReply> answers) {
+    answers.forEach(replies::onNext);
     requested = false;
     resume();
   }
 
-  private synchronized void offer(BarrierReply latest) {
-    notice = notice == null ? latest : notice.toBuilder().mergeFrom(latest).build();
-    resume();
+  private Consumer<BarrierReply> noticesTo(long seat) {
+    return notice -> offer(seat, notice);
+  }
+
+  /** One sync of the marks ends the wait of many copies, whose notices then leave together. */
+  private synchronized void offer(long seat, BarrierReply latest) {
+    boolean first = notices.isEmpty();
+    notices.merge(seat, latest, (older, newer) -> older.toBuilder().mergeFrom(newer).build());
+    if (seat == NO_SEAT) {
+      resume();
+    } else if (first) {
+      network.execute(this::resume);
+    }
   }
 
   private synchronized void resume() {
     if (!hasRoom()) {
       return;
     }
-    if (notice != null) {
-      replies.onNext(notice);
-      notice = null;
+
+    BarrierReply alone = notices.remove(NO_SEAT);
+    if (alone != null) {
+      replies.onNext(alone);
     }
+    if (!notices.isEmpty()) {
+      BarrierReply.Builder all = BarrierReply.newBuilder();
+      notices.forEach(
+          (seat, own) -> all.addCopies(CopyReply.newBuilder().setSeat(seat).setOwn(own)));
+      notices.clear();
+      replies.onNext(all.build());
+    }
+
     if (!requested) {
       requested = true;
       replies.request(1);

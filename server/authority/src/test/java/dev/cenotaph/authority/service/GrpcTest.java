@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.CopyReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.ErasureRequest;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
@@ -81,6 +82,24 @@ class GrpcTest extends AuthorityFixture {
             stream.read();
           });
     }
+  }
+
+  @Test
+  void aNodesRoundCarriesOnlyItsOwnCopiesAndItsNoticesNameTheirSeat() throws Exception {
+    BarrierRequest.Builder round = barrier("search-0", 1).toBuilder();
+    round.addCopiesBuilder().setSeat(5).setOwn(barrier("search-0", 9));
+    BlockingClientCall<BarrierRequest, BarrierReply> stream = as("search-0").barrier();
+
+    stream.write(round.build());
+    assertThat(stream.read().getCopies(0).getOwn().getRound()).isEqualTo(9);
+    erase("ann");
+    CopyReply notice = stream.read().getCopies(0);
+
+    assertThat(notice.getSeat()).isEqualTo(5);
+    assertThat(notice.getOwn()).isEqualTo(BarrierReply.newBuilder().setApplied(1).build());
+    round.addCopiesBuilder().setSeat(6).setOwn(barrier("ledger-0", 1));
+    stream.write(round.build());
+    assertDenied(stream::read);
   }
 
   @Test

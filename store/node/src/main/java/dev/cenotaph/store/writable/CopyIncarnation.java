@@ -89,7 +89,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     Recovery.Result recovered =
         Recovery.recover(context.writeLog(), new ClosedData(context), new SecureRandom());
     this.context = context;
-threads = new LogThreads(context.identity().store().kind(), context.syncs());
+    threads = new LogThreads(context.identity().store().kind(), context.syncs());
     network = NetworkThread.shared(context.identity().shard());
     control = ThreadLoop.sharing(network.executor());
     replicas = new KnownReplicas(context);
