@@ -9,4 +9,4 @@ Its consumers then start again by `auto.offset.reset`. But the hub took the less
 
 The hub lists the ends after it has read the commits, and a commit past the end counts as none. `KafkaOperationsTest.aCommitPastTheEndOfTheLogTrimsNothing` failed without that.
 
-Once the log has grown past such a commit, neither the hub nor the group's own consumers can tell.
+A log that grows past such a commit was [a second bug](kafka-2-trimmed-by-a-commit-of-another-log.md).

@@ -112,6 +112,6 @@ final class Screening<K, V> {
   }
 
   private static OffsetAndMetadata at(ConsumerRecord<?, ?> record) {
-    return new OffsetAndMetadata(record.offset());
+    return new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
   }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.system;
 
 import static dev.cenotaph.system.KafkaStage.AGE;
 import static dev.cenotaph.system.KafkaStage.GROUP;
+import static dev.cenotaph.system.KafkaStage.LIMIT;
 import static dev.cenotaph.system.KafkaStage.job;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.Outcome;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +92,31 @@ class KafkaFaultsTest extends KafkaFixture {
       stage.brokers.start(leader);
       stage.brokers.awaitReady();
     }
+  }
+
+  @Test
+  void aCommitFromBeforeAnUncleanElectionTrimsNoRecordOfTheNewLeader() throws Exception {
+    var settings =
+        Map.of(LIMIT, "5000", "min.insync.replicas", "1", "unclean.leader.election.enable", "true");
+    stage.createTopic(new NewTopic("forked", Map.of(0, List.of(0, 1))).configs(settings), 1);
+    stage.add(0, "forked", "fenced", GROUP, "slow");
+    // So the hub never sees the commit lie past the end.
+    stage.command(0, "store", "pause", "forked");
+    stage.send("forked", 1, "shared");
+    stage.brokers.stop(1);
+    stage.send("forked", 1, "lost-1", "lost-2");
+    assertThat(stage.work("forked")).containsExactly("shared", "lost-1", "lost-2");
+    stage.brokers.stop(0);
+    stage.brokers.start(1);
+    soon().ignoreExceptions().until(() -> stage.leaderOf("forked") == 1);
+    stage.brokers.start(0);
+
+    stage.send("forked", 1, "new-1", "new-2", "new-3");
+    stage.commit("slow", "forked", 4);
+    stage.command(0, "store", "resume", "forked");
+    soon().until(() -> !stage.raw("forked").contains("shared"));
+    assertThat(stage.work("forked")).containsExactly("new-1", "new-2", "new-3");
+    soon().until(() -> stage.raw("forked").isEmpty());
   }
 
   @Test

@@ -148,6 +148,20 @@ class KafkaOperationsTest extends KafkaFixture {
     assertThat(stage.raw("cut")).containsExactly("fay");
   }
 
+  /** The group's consumers have been told that it is out of range, and have started again. */
+  @Test
+  void aCommitThatWasPastTheEndStillTrimsNothingOnceTheLogHasGrownPastIt() throws Exception {
+    stage.join("regrown", 1, GROUP);
+    stage.commit(GROUP, "regrown", 2);
+    cluster.awaitComplete(cluster.erase("someone"));
+    stage.send("regrown", 1, "gus", "hal", "ida");
+    stage.awaitClosed("regrown", cluster.erase("someone-else"));
+    assertThat(stage.raw("regrown")).containsExactly("gus", "hal", "ida");
+
+    stage.commit(GROUP, "regrown", 1);
+    soon().until(() -> stage.raw("regrown").equals(List.of("hal", "ida")));
+  }
+
   @Test
   void proceduresInSequenceLoseNoLiveJobAndShowNoErasedOne() throws Exception {
     stage.join("daily", 2, GROUP);

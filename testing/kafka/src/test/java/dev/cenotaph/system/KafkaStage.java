@@ -32,6 +32,7 @@ import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -90,7 +91,11 @@ final class KafkaStage implements AutoCloseable {
     for (int i = 0; i < settings.length; i += 2) {
       config.put(settings[i], settings[i + 1]);
     }
-    NewTopic topic = new NewTopic(name, partitions, (short) Brokers.COUNT).configs(config);
+    createTopic(new NewTopic(name, partitions, (short) Brokers.COUNT).configs(config), partitions);
+  }
+
+  void createTopic(NewTopic topic, int partitions) {
+    String name = topic.name();
     soon()
         .ignoreExceptions()
         .until(() -> brokers.admin.createTopics(List.of(topic)).all().get() == null);
@@ -209,6 +214,14 @@ final class KafkaStage implements AutoCloseable {
       consumer.commitSync();
     }
     return values;
+  }
+
+  /** Sets a group's place in the topic's first partition, with no leader's epoch. */
+  void commit(String group, String topic, long offset) {
+    var place = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    soon()
+        .ignoreExceptions()
+        .until(() -> brokers.admin.alterConsumerGroupOffsets(group, place).all().get() == null);
   }
 
   Map<TopicPartition, Long> offsets(String topic, OffsetSpec which) throws Exception {

@@ -44,6 +44,7 @@ final class Cleaner {
   private final Admin admin;
   private final Consumer<ByteBuffer, ByteBuffer> headers;
   private final Edges edges;
+  private final Trimmer trimmer;
   private final Map<TopicPartition, PartitionLog> logs =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
@@ -65,6 +66,7 @@ final class Cleaner {
     this.admin = admin;
     this.headers = headers;
     this.edges = edges;
+    trimmer = new Trimmer(settings, admin);
   }
 
   void run() throws StoreFailure, InterruptedException {
@@ -96,7 +98,7 @@ final class Cleaner {
       lookAtEmpty(closed.get(), ends);
     }
     job.report(report(topics, closed.map(Fences::point).orElse(FencePoint.START)));
-    trimIfDue(topics, firsts);
+    trimIfDue(topics);
   }
 
   /** A partition that is new, or has gone back, is read from its first offset. */
@@ -267,8 +269,7 @@ final class Cleaner {
             seconds, trims ? "once their consumers have committed" : "by retention", cannotTrim);
   }
 
-  private void trimIfDue(Topics topics, Map<TopicPartition, Long> firsts)
-      throws InterruptedException {
+  private void trimIfDue(Topics topics) throws InterruptedException {
     long rounds = job.roundsAsked();
     long sinceMs = Duration.ofNanos(System.nanoTime() - trimmedAt).toMillis();
     long everyMs = Math.min(topics.limitMs() / TRIMS_PER_LIMIT, Duration.ofSeconds(10).toMillis());
@@ -278,7 +279,7 @@ final class Cleaner {
     roundsSeen = rounds;
     trimmedAt = System.nanoTime();
     try {
-      new Trimmer(settings, admin).trim(firsts, Maps.toMap(firsts.keySet(), headers::position));
+      trimmer.trim(logs, Maps.toMap(logs.keySet(), headers::position));
       cannotTrim = "";
     } catch (StoreFailure e) {
       cannotTrim = ", but " + e.getMessage();

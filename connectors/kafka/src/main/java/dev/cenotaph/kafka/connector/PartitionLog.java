@@ -6,9 +6,12 @@ import dev.cenotaph.hub.connector.Job.Owner;
 import dev.cenotaph.kafka.Label;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 
 /** What the hub has read of one partition, since it last began at the first offset. */
@@ -27,11 +30,15 @@ final class PartitionLog {
 
   private final Map<Owner, Dead> dead = new HashMap<>();
 
+  /** The first offset that was read of each leader's epoch. */
+  private final NavigableMap<Integer, Long> epochs = new TreeMap<>();
+
   /** No record from here on may be dead by these. */
   private Fences strictest;
 
   private FencePoint clean = FencePoint.START;
   private String lastClosed = "";
+  private int lastEpoch = -1;
   private long first;
   private long lastRecord = NONE;
   private long lastUnlabelled = NONE;
@@ -51,6 +58,11 @@ final class PartitionLog {
     long offset = record.offset();
     Label label = Label.of(record.headers());
     lastRecord = offset;
+    int epoch = record.leaderEpoch().orElse(lastEpoch);
+    if (epoch != lastEpoch) {
+      lastEpoch = epoch;
+      epochs.putIfAbsent(epoch, offset);
+    }
     if (label == null) {
       if (record.headers().lastHeader(Label.PROBE_HEADER) == null) {
         lastUnlabelled = offset;
@@ -75,6 +87,18 @@ final class PartitionLog {
     if (fences.point().position() > strictest.point().position()) {
       strictest = fences;
     }
+  }
+
+  /**
+   * A commit names the epoch of the last record that its consumer read. If a later leader's records
+   * begin before its offset, the log was cut short there, and the consumer will go back for them.
+   */
+  long reachOf(OffsetAndMetadata commit) {
+    return commit
+        .leaderEpoch()
+        .map(epochs::higherEntry)
+        .map(later -> Math.min(later.getValue(), commit.offset()))
+        .orElse(commit.offset());
   }
 
   long first() {
@@ -113,10 +137,6 @@ final class PartitionLog {
 
   boolean holdsUnlabelled() {
     return lastUnlabelled >= first;
-  }
-
-  long lastUnlabelled() {
-    return lastUnlabelled;
   }
 
   boolean holdsUnlisted() {

@@ -1,5 +1,6 @@
 package dev.cenotaph.kafka.connector;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.util.HashMap;
 import java.util.List;
@@ -11,47 +12,76 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
-/** Deletes the records that all of a topic's named consumer groups have committed. */
-record Trimmer(KafkaSettings settings, Admin admin) {
-  /**
-   * @param firsts each partition's first offset
-   * @param read how far the hub has read each. It goes no further, so that a lapse is seen.
-   */
-  void trim(Map<TopicPartition, Long> firsts, Map<TopicPartition, Long> read)
+/**
+ * Deletes the records that all of a topic's named consumer groups have committed. A log that loses
+ * its end gives those offsets to other records, so a commit counts only as far as it is known to be
+ * of the present log.
+ */
+final class Trimmer {
+  private record Reader(String group, TopicPartition partition) {}
+
+  private final KafkaSettings settings;
+  private final Admin admin;
+
+  /** Commits that were seen past the end of their log. Each counts as none until it is replaced. */
+  private Map<Reader, OffsetAndMetadata> stray = Map.of();
+
+  Trimmer(KafkaSettings settings, Admin admin) {
+    this.settings = settings;
+    this.admin = admin;
+  }
+
+  /** It goes no further than the hub has read, so that a lapse is seen. */
+  void trim(Map<TopicPartition, PartitionLog> logs, Map<TopicPartition, Long> read)
       throws StoreFailure, InterruptedException {
-    Map<String, Map<TopicPartition, OffsetAndMetadata>> commits = new HashMap<>();
-    for (String group :
-        Set.copyOf(settings.trimAfter().values().stream().flatMap(List::stream).toList())) {
-      commits.put(
-          group,
-          Clients.await(
-              admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata(),
-              "read the offsets of the group " + group));
-    }
+    Map<Reader, OffsetAndMetadata> commits = commits(logs.keySet());
     if (commits.isEmpty()) {
       return;
     }
-    Map<TopicPartition, Long> ends = Clients.offsets(admin, firsts.keySet(), OffsetSpec.latest());
+    Map<TopicPartition, Long> ends = Clients.offsets(admin, logs.keySet(), OffsetSpec.latest());
+    stray =
+        Map.copyOf(
+            Maps.filterEntries(
+                commits,
+                commit ->
+                    commit.getValue().equals(stray.get(commit.getKey()))
+                        || commit.getValue().offset()
+                            > ends.getOrDefault(commit.getKey().partition, 0L)));
+    commits.keySet().removeAll(stray.keySet());
     Map<TopicPartition, RecordsToDelete> done = new HashMap<>();
-    firsts.forEach(
-        (partition, first) -> {
-          long end = ends.getOrDefault(partition, first);
-          // A commit past the end is of a log that was since cut short, and says nothing of this
-          // one.
+    logs.forEach(
+        (partition, log) -> {
           long committed =
               settings.trimAfter().getOrDefault(partition.topic(), List.of()).stream()
-                  .map(group -> commits.getOrDefault(group, Map.of()).get(partition))
-                  .mapToLong(
-                      commit -> commit == null || commit.offset() > end ? 0 : commit.offset())
+                  .map(group -> commits.get(new Reader(group, partition)))
+                  .mapToLong(commit -> commit == null ? 0 : log.reachOf(commit))
                   .min()
                   .orElse(0);
-          long before = Math.min(committed, read.getOrDefault(partition, first));
-          if (before > first) {
+          long before = Math.min(committed, read.getOrDefault(partition, 0L));
+          if (before > log.first()) {
             done.put(partition, RecordsToDelete.beforeOffset(before));
           }
         });
     if (!done.isEmpty()) {
       Clients.await(admin.deleteRecords(done).all(), "trim the topics");
     }
+  }
+
+  private Map<Reader, OffsetAndMetadata> commits(Set<TopicPartition> partitions)
+      throws StoreFailure, InterruptedException {
+    Map<Reader, OffsetAndMetadata> commits = new HashMap<>();
+    for (String group :
+        Set.copyOf(settings.trimAfter().values().stream().flatMap(List::stream).toList())) {
+      Clients.await(
+              admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata(),
+              "read the offsets of the group " + group)
+          .forEach(
+              (partition, commit) -> {
+                if (commit != null && partitions.contains(partition)) {
+                  commits.put(new Reader(group, partition), commit);
+                }
+              });
+    }
+    return commits;
   }
 }
