@@ -53,7 +53,16 @@ public final class KafkaGate {
    * @throws GateException if no hub answers, in which case none of them has been sent
    */
   public <K, V> Sending<K, V> send(Producer<K, V> producer, List<Outgoing<K, V>> records) {
-    return new Sending<>(gate, producer, records);
+    List<Outgoing<K, V>> all = List.copyOf(records);
+    return new Sending<>(gate, producer, all, Sending.judge(gate, all));
+  }
+
+  /**
+   * Starts to ask the gate about the records, and returns at once. One thread can so keep several
+   * batches at the gate while it sends earlier ones, in the order that it chooses.
+   */
+  public <K, V> Asking<K, V> ask(List<Outgoing<K, V>> records) {
+    return new Asking<>(gate, List.copyOf(records));
   }
 
   /**

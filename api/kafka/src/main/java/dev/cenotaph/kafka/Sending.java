@@ -37,12 +37,16 @@ public final class Sending<K, V> {
   private List<Handed> handed = new ArrayList<>();
   private int tries;
 
-  Sending(StreamGate gate, Producer<K, V> producer, List<Outgoing<K, V>> records) {
+  Sending(
+      StreamGate gate,
+      Producer<K, V> producer,
+      List<Outgoing<K, V>> records,
+      List<HubGate.Answer> answers) {
     this.gate = gate;
     this.producer = producer;
-    this.records = List.copyOf(records);
+    this.records = records;
     outcomes = new Outcome[records.size()];
-    send(IntStream.range(0, records.size()).toArray());
+    send(IntStream.range(0, records.size()).toArray(), answers);
   }
 
   /**
@@ -67,7 +71,7 @@ public final class Sending<K, V> {
       handed = new ArrayList<>();
       int[] again = stale.build().toArray();
       try {
-        send(again);
+        send(again, judge(gate, IntStream.of(again).mapToObj(records::get).toList()));
       } catch (GateException e) {
         IntStream.of(again).forEach(index -> outcomes[index] = new Outcome.Failed(e));
       }
@@ -89,17 +93,21 @@ public final class Sending<K, V> {
             && String.valueOf(failure.getMessage()).contains("part of a batch"));
   }
 
-  private void send(int[] indexes) {
-    tries++;
-    List<HubGate.Write> writes = new ArrayList<>(indexes.length);
-    for (int index : indexes) {
-      writes.add(new HubGate.Write(records.get(index).subject(), records.get(index).generation()));
+  static <K, V> List<HubGate.Answer> judge(StreamGate gate, List<Outgoing<K, V>> records) {
+    List<HubGate.Write> writes = new ArrayList<>(records.size());
+    for (Outgoing<K, V> record : records) {
+      writes.add(new HubGate.Write(record.subject(), record.generation()));
     }
     List<HubGate.Answer> answers = new ArrayList<>();
-    for (int from = 0; from < indexes.length; from += HubGate.MOST_PER_CALL) {
-      int to = Math.min(indexes.length, from + HubGate.MOST_PER_CALL);
+    for (int from = 0; from < writes.size(); from += HubGate.MOST_PER_CALL) {
+      int to = Math.min(writes.size(), from + HubGate.MOST_PER_CALL);
       answers.add(stamped(gate.judge(writes.subList(from, to))));
     }
+    return answers;
+  }
+
+  private void send(int[] indexes, List<HubGate.Answer> answers) {
+    tries++;
     int next = 0;
     for (HubGate.Answer answer : answers) {
       for (HubGate.Verdict verdict : answer.writes()) {

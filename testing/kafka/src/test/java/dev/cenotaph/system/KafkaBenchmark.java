@@ -5,6 +5,7 @@ import static dev.cenotaph.system.KafkaStage.LIMIT;
 import static dev.cenotaph.system.KafkaStage.POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.kafka.Asking;
 import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.KafkaGate.Outgoing;
 import dev.cenotaph.kafka.Outcome;
@@ -35,6 +36,7 @@ class KafkaBenchmark extends KafkaFixture {
   private static final int ROUNDS = Integer.getInteger("rounds", 3);
   private static final long LIMIT_MS = Long.getLong("limit_ms", 300_000);
   private static final int UNAWAITED_RECORDS = 50_000;
+  private static final int RECORDS_AHEAD = 8_000;
   private static final String VALUE = "x".repeat(100);
 
   private final Random random = new Random(1);
@@ -50,8 +52,13 @@ class KafkaBenchmark extends KafkaFixture {
       time(round, "send, no gate", this::sendPlain);
       time(round, "poll, no gate", () -> poll("plain", null, 5000));
       for (int batch : List.of(500, 5000)) {
-        time(round, "send, batches of " + batch, () -> sendGated(gate, batch));
-        time(round, "poll, batches of " + batch, () -> poll("gated", gate, batch));
+        for (int ahead : List.of(0, Math.max(2, RECORDS_AHEAD / batch))) {
+          time(
+              round,
+              "send %d, %d ahead".formatted(batch, ahead),
+              () -> sendGated(gate, batch, ahead));
+          time(round, "poll " + batch, () -> poll("gated", gate, batch));
+        }
       }
     }
   }
@@ -94,19 +101,27 @@ class KafkaBenchmark extends KafkaFixture {
     return RECORDS;
   }
 
-  private long sendGated(KafkaGate gate, int batch) throws InterruptedException {
+  private long sendGated(KafkaGate gate, int batch, int ahead) throws InterruptedException {
     long sent = 0;
+    Deque<Asking<String, String>> asked = new ArrayDeque<>();
     Deque<Sending<String, String>> unawaited = new ArrayDeque<>();
     try (var producer = stage.producer(Map.of("batch.size", 256 << 10))) {
-      for (int left = RECORDS / batch; left > 0 || !unawaited.isEmpty(); left--) {
+      for (int left = RECORDS / batch; left > 0 || asked.size() + unawaited.size() > 0; left--) {
         if (left > 0) {
           List<Outgoing<String, String>> jobs = new ArrayList<>(batch);
           Stream.generate(() -> next("gated"))
               .limit(batch)
               .forEach(record -> jobs.add(new Outgoing<>(record.key(), 1, record)));
-          unawaited.add(gate.send(producer, jobs));
+          if (ahead == 0) {
+            unawaited.add(gate.send(producer, jobs));
+          } else {
+            asked.add(gate.ask(jobs));
+          }
         }
-        if (left <= 0 || unawaited.size() * batch > UNAWAITED_RECORDS) {
+        if (asked.size() > (left > 0 ? ahead : 0)) {
+          unawaited.add(asked.remove().send(producer));
+        }
+        if ((left <= 0 && asked.isEmpty()) || unawaited.size() * batch > UNAWAITED_RECORDS) {
           sent +=
               unawaited.remove().await().stream().filter(Outcome.Sent.class::isInstance).count();
         }

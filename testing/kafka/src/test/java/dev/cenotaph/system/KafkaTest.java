@@ -68,6 +68,28 @@ class KafkaTest extends KafkaFixture {
   }
 
   @Test
+  void batchesThatWereAskedAheadGoInTheCallersOrderAndOneThatIsTooOldIsJudgedAgain()
+      throws Exception {
+    KafkaGate gate = stage.join("eager", 1, GROUP);
+    try (var producer = stage.producer(Map.of())) {
+      var first = gate.ask(List.of(job("eager", "uma", 1, "first")));
+      var second = gate.ask(List.of(job("eager", "uma", 1, "second")));
+      var late = gate.ask(List.of(job("eager", "val", 1, "val"), job("eager", "uma", 1, "late")));
+      second.send(producer).await();
+      first.send(producer).await();
+      assertThatThrownBy(() -> first.send(producer)).hasMessageContaining("have been sent");
+      assertThat(stage.work("eager")).containsExactly("second", "first");
+
+      cluster.awaitComplete(cluster.erase("val"));
+      assertThat(words(late.send(producer).await()))
+          .containsExactly("" + new Outcome.Refused("erased", 2), "sent");
+      assertThat(stage.raw("eager")).containsExactly("late");
+      var misdirected = stage.gate("unknown").ask(List.of(job("eager", "uma", 1, "never")));
+      assertThatThrownBy(() -> misdirected.send(producer)).isInstanceOf(GateException.class);
+    }
+  }
+
+  @Test
   void aTopicThatIsNeverEmptyIsCleanOnceItsOldestRecordsAreNewEnough() throws Exception {
     stage.join("busy", 1);
     stage.send("busy", 1, "di", "ed");
