@@ -1,7 +1,10 @@
 import re
+from collections.abc import Sequence
+from contextlib import suppress
 from urllib.parse import quote
 
 _VALID = re.compile(r"[!-~]{1,128}")
+_JOINED = re.compile(r"[!-~]{1,128}(?: [!-~]{1,128})*")
 
 
 def is_id(text: str) -> bool:
@@ -13,6 +16,15 @@ def checked(text: object) -> str:
     if not isinstance(text, str) or not is_id(text):
         raise ValueError("An id is a string of 1 to 128 printable ASCII characters with no space")
     return text
+
+
+def joined(ids: Sequence[str]) -> str:
+    """The ids with a space between them. It is much quicker than checking each."""
+    with suppress(TypeError):
+        text = " ".join(ids)
+        if text.count(" ") == len(ids) - 1 and _JOINED.fullmatch(text):
+            return text
+    return " ".join(map(checked, ids))
 
 
 def segment(text: str) -> str:

@@ -11,12 +11,14 @@ from functools import partial
 from typing import Any, Literal
 
 from ._http import Request, Transport
-from ._ids import checked, segment
+from ._ids import checked, joined, segment
 from ._merging import Merging
 from .authority import Subject
 from .errors import CenotaphError, Unavailable
 
 _MOST_UNANSWERED = 10_000
+# Fewer gain more by sharing a call with other threads.
+_LEAST_SCREENED = 64
 _HASTE_S = 1
 _REST_S = 10
 
@@ -28,15 +30,22 @@ class Verdict:
     expected_generation: int
     undated: bool = False
     """Rows under a lower guard may be the live subject's, and must not be deleted."""
-    stamp: int = 0
-    closed: str = ""
-    """These two go into a record of a Kafka store."""
 
 
 @dataclass(frozen=True)
 class ReadVerdict(Subject):
     undated: bool = False
     """Rows under a lower guard may be the live subject's, and must not be hidden."""
+
+
+@dataclass(frozen=True)
+class Screened:
+    """Where the subjects of a Kafka store's records stand."""
+
+    generations: list[int]
+    stamp: int
+    closed: str
+    """These two go into each record that is sent."""
 
 
 def _undated(verdict: Mapping[str, object]) -> bool:
@@ -90,14 +99,7 @@ class Gate:
         try:
             answer = response.json()
             verdicts = [
-                Verdict(
-                    w["accepted"] is True,
-                    w["reason"],
-                    w["expected_generation"],
-                    _undated(w),
-                    answer.get("stamp", 0),
-                    answer.get("closed", ""),
-                )
+                Verdict(w["accepted"] is True, w["reason"], w["expected_generation"], _undated(w))
                 for w in answer["writes"]
             ]
             subjects = [
@@ -109,6 +111,33 @@ class Gate:
         if (len(verdicts), len(subjects)) != (len(writes), len(reads)):
             raise Unavailable("The gate did not answer for every subject")
         return verdicts, subjects
+
+    def screen(self, subjects: Sequence[str]) -> Screened:
+        """Takes 1 to 10,000 subjects of a Kafka store. It refuses and audits nothing."""
+        few = len(subjects) < _LEAST_SCREENED
+        if few:
+            body: dict[str, list[Any]] = {"writes": [], "reads": list(map(checked, subjects))}
+            response = self._merging.call(self._path, body)
+        else:
+            path = self._path.removesuffix("gate") + "screen"
+            request = Request.post(path, {"subjects": joined(subjects)})
+            response = self._transport.call(lambda failed: self._hubs, request)
+        self.hand_in()
+        try:
+            answer = response.json()
+            if few:
+                generations = [read["generation"] for read in answer["reads"]]
+            else:
+                generations = [1] * answer["subjects"]
+                for fenced in answer["fenced"]:
+                    generations[fenced["index"]] = fenced["generation"]
+        except (ValueError, LookupError, TypeError) as error:
+            raise Unavailable("The gate's answer is malformed") from error
+        if len(generations) != len(subjects):
+            raise Unavailable("The gate did not answer for every subject")
+        if not answer.get("closed"):
+            raise ValueError("The gate gives no stamps for this store. Is it of kind kafka?")
+        return Screened(generations, answer["stamp"], answer["closed"])
 
     def remember(
         self,

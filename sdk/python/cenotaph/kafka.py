@@ -1,8 +1,9 @@
 """Gated sends and polls for confluent-kafka, which only this module needs."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 from confluent_kafka import (
     Consumer,
@@ -15,7 +16,7 @@ from confluent_kafka import (
 
 from ._ids import is_id
 from .errors import CenotaphError, Refused, Unavailable
-from .gate import Gate, ReadVerdict, Verdict
+from .gate import Gate, Verdict
 
 _HEADER = "cenotaph"
 _PROBE_HEADER = "cenotaph-probe"
@@ -26,8 +27,7 @@ _MOST_TRIES = 4
 _TURNED_AWAY = {"INVALID_TIMESTAMP", "INVALID_RECORD", "_INVALID_DIFFERENT_RECORD"}
 
 
-@dataclass(frozen=True)
-class Outgoing:
+class Outgoing(NamedTuple):
     """A record of one subject, under the generation that its work began with.
 
     Its timestamp is the gate's stamp, so an event's own time belongs in its value.
@@ -42,8 +42,7 @@ class Outgoing:
     partition: int = -1
 
 
-@dataclass(frozen=True)
-class Incoming:
+class Incoming(NamedTuple):
     """A record whose subject was live after it was polled. Pass its generation to every write."""
 
     subject: str
@@ -96,35 +95,44 @@ class KafkaGate:
         It gives a Message or a Refused for each record, or raises SendFailed. If it raises
         Unavailable, nothing was sent.
         """
-        outcomes: dict[int, Message | Exception] = {}
-        waiting = list(range(len(records)))
+        outcomes = _Outcomes()
+        waiting: Sequence[int] = range(len(records))
         for tries in range(_MOST_TRIES):
+            parts = [waiting[at : at + _MOST_PER_CALL] for at in _starts(waiting)]
             try:
-                verdicts = self._judge([records[index] for index in waiting])
+                answers = [self._judge([records[index] for index in part]) for part in parts]
             except CenotaphError as error:
                 if tries == 0:
                     raise
-                outcomes.update(dict.fromkeys(waiting, error))
+                outcomes.unsent.update(dict.fromkeys(waiting, error))
                 break
-            for index, verdict in zip(waiting, verdicts, strict=True):
-                outcomes.pop(index, None)
-                _hand(producer, records[index], verdict, partial(outcomes.__setitem__, index))
-            while len(outcomes) < len(records):
+            for part, answer in zip(parts, answers, strict=True):
+                outcomes.hand(producer, records, part, answer)
+            while len(outcomes.sent) + len(outcomes.unsent) < len(records):
                 producer.flush(0.1)
-            waiting = [index for index in waiting if _was_turned_away(outcomes[index])]
-        result = [outcomes[index] for index in range(len(records))]
-        if _first_failure(result):
-            raise SendFailed(result)
-        return result
+            waiting = sorted(i for i, why in outcomes.unsent.items() if _was_turned_away(why))
+            if not waiting:
+                break
+        return outcomes.in_order()
 
-    def _judge(self, records: list[Outgoing]) -> list[Verdict]:
-        verdicts: list[Verdict] = []
-        for first in range(0, len(records), _MOST_PER_CALL):
-            some = records[first : first + _MOST_PER_CALL]
-            verdicts += self._gate.judge([(one.subject, one.generation) for one in some])[0]
-        if verdicts and not verdicts[0].closed:
-            raise ValueError("The gate gives no stamps for this store. Is it of kind kafka?")
-        return verdicts
+    def _judge(self, records: list[Outgoing]) -> "_Answer":
+        """Only the records that the screen leaves in doubt go to the gate, which audits them."""
+        try:
+            now = self._gate.screen([one.subject for one in records])
+        except Unavailable:
+            self._gate.remember([(one.subject, one.generation) for one in records], None)
+            raise
+        doubted = {
+            at: (one.subject, one.generation)
+            for at, (one, generation) in enumerate(zip(records, now.generations, strict=True))
+            if one.generation != generation
+            or generation % 2 == 0
+            or type(one.generation) is not int
+        }
+        verdicts = self._gate.judge(list(doubted.values()))[0] if doubted else []
+        judged = zip(doubted, verdicts, strict=True)
+        refusals = {at: _refusal(verdict) for at, verdict in judged if not verdict.accepted}
+        return _Answer(refusals, now.stamp, now.closed)
 
     def poll(
         self,
@@ -139,13 +147,20 @@ class KafkaGate:
         was sent before its producer used the gate. It counts as generation 1.
         """
         _require_own_offsets(consumer)
+        before = _positions(consumer)
         polled = consumer.consume(most, timeout_s)
         messages = [message for message in polled if not message.error()]
         try:
             for error in filter(None, (message.error() for message in polled)):
                 if error.code() != KafkaError._PARTITION_EOF:
                     raise KafkaException(error)
-            return self._screen(consumer, messages, subject_of)
+            # A position also passes aborted records. One that has not moved may predate a seek.
+            passed = {
+                place: now
+                for place, now in _positions(consumer).items()
+                if place in before and now.offset != before[place].offset and now.offset >= 0
+            }
+            return self._screen(consumer, messages, subject_of, passed)
         except BaseException:
             firsts = {_place(message): message for message in reversed(messages)}
             for message in firsts.values():
@@ -157,74 +172,109 @@ class KafkaGate:
         consumer: Consumer,
         messages: list[Message],
         subject_of: Callable[[Message], str | None],
+        passed: dict[tuple[str, int], TopicPartition],
     ) -> Polled:
         owners = [_owner(message, subject_of) for message in messages]
         subjects = list({owner[0]: None for owner in owners if owner})
-        readings: dict[str, ReadVerdict] = {}
-        for first in range(0, len(subjects), _MOST_PER_CALL):
+        generations: dict[str, int] = {}
+        for first in _starts(subjects):
             some = subjects[first : first + _MOST_PER_CALL]
-            readings.update(zip(some, self._gate.judge(reads=some)[1], strict=True))
+            generations.update(zip(some, self._gate.screen(some).generations, strict=True))
         live: list[Incoming] = []
-        ends: dict[tuple[str, int], int] = {}
+        lasts: dict[tuple[str, int], Message] = {}
         stops: dict[tuple[str, int], Message] = {}
         for message, owner in zip(messages, owners, strict=True):
             place = _place(message)
             if place in stops:
                 continue
             judged = _header(message, _PROBE_HEADER) is not None if owner is None else True
-            if owner and not (now := readings[owner[0]]).erased:
+            if owner and (now := generations[owner[0]]) % 2:
                 generation = owner[1] or 1
-                if generation >= now.generation:
+                if generation >= now:
                     live.append(Incoming(owner[0], generation, message))
                 elif owner[1] is None:
                     # It may be from before the subject's erasure, or from after the reopening.
                     judged = False
             if judged:
-                ends[place] = _offset(message) + 1
-            elif place in ends:
+                lasts[place] = message
+            elif place in lasts:
                 stops[place] = message
             else:
                 raise UnlabelledRecord(*place, _offset(message))
         for message in stops.values():
             _go_back(consumer, message)
-        return Polled(live, [TopicPartition(*place, end) for place, end in ends.items()])
+        ends = {place: _at(last, 1) for place, last in lasts.items()} | passed
+        ends |= {place: _at(message) for place, message in stops.items()}
+        return Polled(live, list(ends.values()))
 
 
-def _hand(
-    producer: Producer,
-    record: Outgoing,
-    verdict: Verdict,
-    ended: Callable[[Message | Exception], None],
-) -> None:
+class _Answer(NamedTuple):
+    refusals: dict[int, Exception]
+    stamp: int
+    closed: str
+
+
+class _Outcomes:
+    """What has become of one send's records, by index. Any thread that polls the producer adds."""
+
+    def __init__(self) -> None:
+        self.sent: dict[int, Message] = {}
+        self.unsent: dict[int, Exception] = {}
+
+    def hand(
+        self, producer: Producer, records: Sequence[Outgoing], part: Sequence[int], answer: _Answer
+    ) -> None:
+        refusals, stamp, closed = answer
+        produce, ended, unsent = producer.produce, self._ended, self.unsent
+        for at, index in enumerate(part):
+            if at in refusals:
+                unsent[index] = refusals[at]
+                continue
+            if index in unsent:
+                del unsent[index]
+            subject, generation, topic, value, key, given, partition = records[index]
+            headers = [header for header in given if header[0] != _HEADER] if given else []
+            headers.append((_HEADER, f"{generation} {closed} {subject}".encode()))
+            report = partial(ended, index)
+            while True:
+                try:
+                    produce(topic, value, key, partition, report, None, stamp, headers)
+                except BufferError:
+                    producer.poll(0.1)
+                    continue
+                except KafkaException as error:
+                    unsent[index] = error
+                break
+
+    def _ended(self, index: int, error: KafkaError | None, message: Message) -> None:
+        if error is None:
+            self.sent[index] = message
+        else:
+            self.unsent[index] = KafkaException(error)
+
+    def in_order(self) -> list[Message | Exception]:
+        each: dict[int, Message | Exception] = {**self.sent, **self.unsent}
+        outcomes = [each[index] for index in range(len(each))]
+        if _first_failure(self.unsent.values()):
+            raise SendFailed(outcomes)
+        return outcomes
+
+
+def _starts(items: Sized) -> range:
+    return range(0, len(items), _MOST_PER_CALL)
+
+
+def _refusal(verdict: Verdict) -> Exception:
     if verdict.reason in ("unverified", "audit_pending"):
-        return ended(Unavailable(f"The hub could not tell: {verdict.reason}"))
-    if not verdict.accepted:
-        return ended(Refused(str(verdict.reason), verdict.expected_generation))
-    headers = [header for header in record.headers if header[0] != _HEADER]
-    headers.append((_HEADER, f"{record.generation} {verdict.closed} {record.subject}"))
-    while True:
-        try:
-            producer.produce(
-                record.topic,
-                record.value,
-                record.key,
-                record.partition,
-                on_delivery=lambda error, sent: ended(KafkaException(error) if error else sent),
-                timestamp=verdict.stamp,
-                headers=headers,
-            )
-            return None
-        except BufferError:
-            producer.poll(0.1)
-        except KafkaException as error:
-            return ended(error)
+        return Unavailable(f"The hub could not tell: {verdict.reason}")
+    return Refused(str(verdict.reason), verdict.expected_generation)
 
 
 def _was_turned_away(outcome: Message | Exception) -> bool:
     return isinstance(outcome, KafkaException) and outcome.args[0].name() in _TURNED_AWAY
 
 
-def _first_failure(outcomes: list[Message | Exception]) -> Exception | None:
+def _first_failure(outcomes: Iterable[Message | Exception]) -> Exception | None:
     failures = (one for one in outcomes if isinstance(one, Exception))
     return next((one for one in failures if not isinstance(one, Refused)), None)
 
@@ -266,7 +316,19 @@ def _offset(message: Message) -> int:
     return message.offset() or 0
 
 
+def _at(message: Message, ahead: int = 0) -> TopicPartition:
+    """With the leader's epoch, a commit from before a log lost its end can be told apart."""
+    epoch = message.leader_epoch()
+    return TopicPartition(
+        *_place(message), _offset(message) + ahead, leader_epoch=-1 if epoch is None else epoch
+    )
+
+
+def _positions(consumer: Consumer) -> dict[tuple[str, int], TopicPartition]:
+    return {(one.topic, one.partition): one for one in consumer.position(consumer.assignment())}
+
+
 def _go_back(consumer: Consumer, message: Message) -> None:
     """A partition that has been taken away is read again from its last commit anyway."""
     if _place(message) in {(one.topic, one.partition) for one in consumer.assignment()}:
-        consumer.seek(TopicPartition(*_place(message), _offset(message)))
+        consumer.seek(_at(message))

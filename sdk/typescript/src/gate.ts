@@ -5,6 +5,9 @@ import { checked, segment } from "./ids.js";
 import { Merging } from "./merging.js";
 
 const MOST_UNANSWERED = 10_000;
+
+/** Fewer gain more by sharing a call with others. */
+const LEAST_SCREENED = 64;
 const HASTE_MS = 1000;
 const REST_MS = 10_000;
 
@@ -30,10 +33,22 @@ export interface ReadVerdict extends Subject {
 export interface Answer {
   writes: Verdict[];
   reads: ReadVerdict[];
-
-  /** These two go into a record of a Kafka store. */
   stamp?: number;
   closed?: string;
+}
+
+/** Where the subjects of a Kafka store's records stand. */
+export interface Screened {
+  generations: number[];
+
+  /** These two go into each record that is sent. */
+  stamp: number;
+  closed: string;
+}
+
+interface ScreenAnswer extends Omit<Screened, "generations"> {
+  subjects: number;
+  fenced: { index: number; generation: number }[];
 }
 
 type Keep = (writes: readonly Claim[]) => Promise<boolean>;
@@ -92,6 +107,28 @@ export class Gate {
         for (const verdict of [...answer.writes, ...answer.reads]) verdict.undated ??= true;
         return answer;
       }
+    } catch (error) {
+      if (error instanceof Problem) throw error;
+    }
+    throw new Unavailable("The gate's answer is malformed");
+  }
+
+  /** Takes 1 to 10,000 subjects of a Kafka store. It refuses nothing, and so audits nothing. */
+  async screen(subjects: readonly string[]): Promise<Screened> {
+    if (subjects.length < LEAST_SCREENED) {
+      const { reads, stamp = 0, closed } = await this.judge([], subjects);
+      if (!closed) throw new RangeError("The gate gives no stamps for this store. Is it Kafka's?");
+      return { generations: reads.map((read) => read.generation), stamp, closed };
+    }
+    const body = { subjects: subjects.map(checked).join(" ") };
+    const request = post(this.#path.replace(/gate$/, "screen"), body);
+    const response = await this.#transport.call(() => this.#hubs, request);
+    this.handIn();
+    try {
+      const { fenced, stamp, closed, subjects: count } = response.json<ScreenAnswer>();
+      const generations = subjects.map(() => 1);
+      for (const { index, generation } of fenced) generations[index] = generation;
+      if (count === subjects.length) return { generations, stamp, closed };
     } catch (error) {
       if (error instanceof Problem) throw error;
     }

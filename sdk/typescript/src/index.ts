@@ -12,7 +12,7 @@ export { PostgreSQL } from "./database.js";
 export type { Database, PostgresClient, PostgresPool, Purpose } from "./database.js";
 export { CenotaphError, Held, Problem, Refused, Unavailable } from "./errors.js";
 export { Gate } from "./gate.js";
-export type { Answer, Claim, ReadVerdict, Verdict } from "./gate.js";
+export type { Answer, Claim, ReadVerdict, Screened, Verdict } from "./gate.js";
 export { KafkaGate, UnlabelledRecord } from "./kafka.js";
 export type { Incoming, KafkaBatch, KafkaSender, Outgoing } from "./kafka.js";
 export { Service } from "./service.js";

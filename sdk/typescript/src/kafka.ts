@@ -1,6 +1,6 @@
 // Gated sends and polls for KafkaJS. Only its shapes are named here, so it is no dependency.
 import { CenotaphError, Refused, Unavailable } from "./errors.js";
-import type { Gate, ReadVerdict } from "./gate.js";
+import type { Gate } from "./gate.js";
 import { isId } from "./ids.js";
 
 const HEADER = "cenotaph";
@@ -93,14 +93,7 @@ export class KafkaGate {
     const refusals = new Map<Outgoing, Refused>();
     for (let tries = 1; ; tries++) {
       const asked = records.filter((record) => !refusals.has(record));
-      const { writes, stamp, closed } = await this.#gate.judge(asked);
-      if (!closed) throw new RangeError("The gate gives no stamps for this store. Is it Kafka's?");
-      writes.forEach(({ accepted, reason, expected_generation }, index) => {
-        if (reason === "unverified" || reason === "audit_pending") {
-          throw new Unavailable(`The hub could not tell: ${reason}`);
-        }
-        if (!accepted) refusals.set(asked[index]!, new Refused(`${reason}`, expected_generation));
-      });
+      const { stamp, closed } = await this.#judge(asked, refusals);
       const messages = asked
         .filter((record) => !refusals.has(record))
         .map(({ subject, generation, key, value, partition, headers }) => ({
@@ -118,6 +111,29 @@ export class KafkaGate {
         if (tries === MOST_TRIES || "commit" in producer || !wasTurnedAway(error)) throw error;
       }
     }
+  }
+
+  /** Only the records that the screen leaves in doubt go to the gate, which audits them. */
+  async #judge(records: Outgoing[], refusals: Map<Outgoing, Refused>) {
+    const now = await this.#gate.screen(records.map((one) => one.subject)).catch(async (error) => {
+      if (error instanceof Unavailable) {
+        await this.#gate.remember(
+          records.map(({ subject, generation }) => ({ subject, generation })),
+        );
+      }
+      throw error;
+    });
+    const doubted = records.filter(
+      ({ generation }, index) => generation !== now.generations[index] || isTombstone(generation),
+    );
+    const verdicts = doubted.length > 0 ? (await this.#gate.judge(doubted)).writes : [];
+    verdicts.forEach(({ accepted, reason, expected_generation }, index) => {
+      if (reason === "unverified" || reason === "audit_pending") {
+        throw new Unavailable(`The hub could not tell: ${reason}`);
+      }
+      if (!accepted) refusals.set(doubted[index]!, new Refused(`${reason}`, expected_generation));
+    });
+    return now;
   }
 
   /**
@@ -138,9 +154,9 @@ export class KafkaGate {
       const owner = owners[judged];
       const now = owner && readings.get(owner.subject);
       if (!now && !isProbe(message)) break;
-      if (owner && now && !now.erased) {
+      if (owner && now && !isTombstone(now)) {
         const generation = owner.generation ?? 1;
-        if (generation >= now.generation) live.push({ ...owner, generation, message });
+        if (generation >= now) live.push({ ...owner, generation, message });
         // It may be from before the subject's erasure, or from after the reopening.
         else if (owner.generation === undefined) break;
       }
@@ -152,17 +168,18 @@ export class KafkaGate {
     if (next) throw new UnlabelledRecord(batch.topic, batch.partition, next.offset);
   }
 
-  async #read(subjects: string[]): Promise<Map<string, ReadVerdict>> {
-    const readings = new Map<string, ReadVerdict>();
+  async #read(subjects: string[]): Promise<Map<string, number>> {
+    const readings = new Map<string, number>();
     for (let first = 0; first < subjects.length; first += MOST_PER_CALL) {
       const some = subjects.slice(first, first + MOST_PER_CALL);
-      const { reads } = await this.#gate.judge([], some);
-      reads.forEach((reading, index) => readings.set(some[index]!, reading));
+      const { generations } = await this.#gate.screen(some);
+      generations.forEach((generation, index) => readings.set(some[index]!, generation));
     }
     return readings;
   }
 }
 
+const isTombstone = (generation: number) => generation % 2 === 0;
 const isProbe = (message: KafkaMessage) => PROBE_HEADER in (message.headers ?? {});
 
 function ownerOf<M extends KafkaMessage>(

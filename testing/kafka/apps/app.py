@@ -1,11 +1,11 @@
-"""app.py CLUSTER_FILE BROKERS TOPIC send|stall SUBJECT... | work LAST_VALUE"""
+"""app.py CLUSTER_FILE BROKERS TOPIC send|stall|transact|abort SUBJECT... | work LAST_VALUE | follow"""
 
 import sys
 
 from confluent_kafka import Consumer, Producer
 
 from cenotaph import Cluster, Refused
-from cenotaph.kafka import KafkaGate, Outgoing, UnlabelledRecord
+from cenotaph.kafka import KafkaGate, Outgoing, SendFailed, UnlabelledRecord
 
 file, brokers, topic, verb, *words = sys.argv[1:]
 gate = KafkaGate(Cluster(file).gate(topic))
@@ -15,7 +15,7 @@ client = {"bootstrap.servers": brokers, "log_level": 0}
 class Stalling(Producer):
     """Waits for a line between the gate's first verdict and the send."""
 
-    stalls = verb == "stall"
+    stalls = verb in ("stall", "transact")
 
     def produce(self, *arguments, **options):
         if Stalling.stalls:
@@ -50,9 +50,52 @@ def work():
     consumer.close()
 
 
+def follow():
+    """Works until it is killed, and so has a group of its own."""
+    client.update({"group.id": topic, "auto.offset.reset": "earliest"})
+    consumer = Consumer({**client, "enable.auto.offset.store": False})
+    consumer.subscribe([topic])
+    while True:
+        polled = gate.poll(consumer, timeout_s=0.2)
+        for job in polled:
+            print(job.subject, job.generation, flush=True)
+        if polled.next_offsets:
+            consumer.commit(offsets=polled.next_offsets, asynchronous=False)
+
+
+def send(producer):
+    jobs = [Outgoing(subject, 1, topic, subject, key=subject) for subject in words]
+    for outcome in gate.send(producer, jobs):
+        print(outcome.reason if isinstance(outcome, Refused) else "sent")
+
+
+def send_afresh(producer):
+    producer.abort_transaction()
+    producer.begin_transaction()
+    send(producer)
+
+
+def transact():
+    producer = Stalling({**client, "transactional.id": topic})
+    producer.init_transactions()
+    producer.begin_transaction()
+    try:
+        send(producer)
+    except SendFailed:
+        print("failed")
+        try:
+            send_afresh(producer)
+        except SendFailed:
+            # With or without the gate, librdkafka finds the gap in its sequence numbers only now.
+            send_afresh(producer)
+    producer.abort_transaction() if verb == "abort" else producer.commit_transaction()
+
+
 if verb == "work":
     work()
+elif verb == "follow":
+    follow()
+elif verb in ("transact", "abort"):
+    transact()
 else:
-    jobs = [Outgoing(subject, 1, topic, subject, key=subject) for subject in words]
-    for outcome in gate.send(Stalling({**client, "enable.idempotence": True}), jobs):
-        print(outcome.reason if isinstance(outcome, Refused) else "sent")
+    send(Stalling({**client, "enable.idempotence": True}))

@@ -1,4 +1,4 @@
-// app.js CLUSTER_FILE BROKERS TOPIC send|stall SUBJECT... | work LAST_VALUE
+// app.js CLUSTER_FILE BROKERS TOPIC send|stall|transact|abort SUBJECT... | work LAST_VALUE | follow
 import { once } from "node:events";
 import { Cluster, KafkaGate, type KafkaSender, UnlabelledRecord } from "cenotaph";
 import kafkajs, { type KafkaMessage } from "kafkajs";
@@ -8,28 +8,47 @@ const [file, brokers, topic, verb, ...words] = process.argv.slice(2) as string[]
 const gate = new KafkaGate(new Cluster(file).gate(topic));
 const kafka = new kafkajs.Kafka({ brokers: brokers.split(","), logLevel: 0 });
 
-async function send() {
-  const producer = kafka.producer({ createPartitioner: kafkajs.Partitioners.DefaultPartitioner });
-  await producer.connect();
-  let stalls = true;
+const createPartitioner = kafkajs.Partitioners.DefaultPartitioner;
+let stalls = verb === "stall" || verb === "transact";
+
+/** It may wait for a line between the gate's first verdict and the send. */
+async function send(sender: KafkaSender) {
   const stalling: KafkaSender = {
+    ...sender,
     async send(record) {
       if (stalls) {
         stalls = false;
         console.log("judged");
         await once(process.stdin, "data");
       }
-      return producer.send(record);
+      return sender.send(record);
     },
   };
   const jobs = words.map((subject) => ({ subject, generation: 1, key: subject, value: subject }));
-  for (const refused of await gate.send(verb === "stall" ? stalling : producer, topic, jobs)) {
+  for (const refused of await gate.send(stalling, topic, jobs)) {
     console.log(refused?.reason ?? "sent");
   }
 }
 
+async function produce() {
+  const transactionalId = verb === "transact" || verb === "abort" ? topic : undefined;
+  const producer = kafka.producer({ createPartitioner, transactionalId });
+  await producer.connect();
+  if (!transactionalId) return send(producer);
+  let transaction = await producer.transaction();
+  try {
+    await send(transaction);
+  } catch {
+    console.log("failed");
+    await transaction.abort();
+    await send((transaction = await producer.transaction()));
+  }
+  await (verb === "abort" ? transaction.abort() : transaction.commit());
+}
+
 async function work() {
-  const consumer = kafka.consumer({ groupId: "workers", maxWaitTimeInMs: 200 });
+  const groupId = verb === "follow" ? topic : "workers";
+  const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 200 });
   await consumer.subscribe({ topic, fromBeginning: true });
   let subjectOf: ((message: KafkaMessage) => string | undefined) | undefined;
   await new Promise<void>((done) =>
@@ -56,5 +75,5 @@ async function work() {
   await consumer.disconnect();
 }
 
-await (verb === "work" ? work() : send());
+await (verb === "work" || verb === "follow" ? work() : produce());
 process.exit(0);

@@ -4,6 +4,7 @@ import static dev.cenotaph.system.KafkaStage.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,19 +53,82 @@ class KafkaLibrariesCheck extends KafkaFixture {
     assertThat(cluster.audit(ann, "write_refused")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"python-atomic", "typescript-atomic"})
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aTransactionThatStallsFailsWholeAndAbortedJobsHoldNoErasureUp(String topic)
+      throws Exception {
+    String ann = "ann-" + topic;
+    String cy = "cy-" + topic;
+    stage.join(topic, 1, topic);
+    Process stalled = start(topic, "transact", ann, "bo");
+    assertThat(stalled.inputReader(UTF_8).readLine()).isEqualTo("judged");
+    cluster.awaitComplete(cluster.erase(ann));
+    try (var in = stalled.outputWriter(UTF_8)) {
+      in.write("go\n");
+    }
+    assertThat(linesOf(stalled)).containsExactly("failed", "erased", "sent");
+    assertThat(linesOf(start(topic, "abort", cy))).containsExactly("sent");
+    assertThat(stage.raw(topic)).containsExactly("bo", cy);
+
+    Process worker = start(topic, "follow");
+    try {
+      assertThat(worker.inputReader(UTF_8).readLine()).isEqualTo("bo 1");
+      cluster.awaitComplete(cluster.erase(cy));
+      assertThat(stage.raw(topic)).isEmpty();
+    } finally {
+      worker.destroyForcibly();
+    }
+  }
+
+  /** A batch of this size is screened, and only its doubtful records are judged. */
+  @ParameterizedTest
+  @ValueSource(strings = {"python-bulk", "typescript-bulk"})
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLargeBatchIsRefusedAndHiddenAsASmallOneIs(String topic) throws Exception {
+    stage.join(topic, 1, GROUP);
+    String back = "back-" + topic;
+    String gone = "gone-" + topic;
+    String leaving = "leaving-" + topic;
+    cluster.awaitComplete(cluster.erase(back));
+    cluster.operate("POST", "/v1/subjects/" + back + "/reopen", Map.of()).expect(200);
+    cluster.erase(gone);
+    stage.send(topic, 3, back);
+    List<String> words = new ArrayList<>(List.of("send", back, leaving));
+    IntStream.range(0, 10_100).forEach(n -> words.add("p" + n));
+    words.addAll(List.of(gone, "\"last\\"));
+    assertThat(linesOf(start(topic, words.toArray(String[]::new))))
+        .startsWith("stale_generation", "sent")
+        .endsWith("erased", "sent")
+        .filteredOn("sent"::equals)
+        .hasSize(10_102);
+    assertThat(cluster.audit(gone, "write_refused")).hasSize(1);
+
+    cluster.erase(leaving);
+    assertThat(linesOf(start(topic, "work", "\"last\\")))
+        .startsWith(back + " 3", "p0 1")
+        .hasSize(10_102);
+  }
+
+  /** A topic's name begins with its app's language. */
   private Process start(String topic, String... words) throws IOException {
+    return start(stage, topic.split("-", 2)[0], "app", Lists.asList(topic, words));
+  }
+
+  static Process start(KafkaStage stage, String language, String app, List<String> words)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
-            topic.equals("python")
-                ? List.of(System.getProperty("apps.python"), "app.py")
-                : List.of("node", "--no-warnings", "app.js"));
-    command.add(cluster.layout.dir().resolve("cluster.json").toString());
-    command.addAll(List.of(stage.brokers.addresses(), topic));
-    command.addAll(List.of(words));
+            language.equals("python")
+                ? List.of(System.getProperty("apps.python"), app + ".py")
+                : List.of("node", "--no-warnings", app + ".js"));
+    command.add(stage.cluster.layout.dir().resolve("cluster.json").toString());
+    command.add(stage.brokers.addresses());
+    command.addAll(words);
     return new ProcessBuilder(command).directory(APPS.toFile()).redirectErrorStream(true).start();
   }
 
-  private static List<String> linesOf(Process app) throws InterruptedException {
+  static List<String> linesOf(Process app) throws InterruptedException {
     List<String> lines = app.inputReader(UTF_8).lines().toList();
     assertThat(app.waitFor()).as(String.join("\n", lines)).isZero();
     return lines;
