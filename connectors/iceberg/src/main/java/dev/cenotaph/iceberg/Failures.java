@@ -68,7 +68,7 @@ final class Failures {
       text = "the hub's user must be able to read, add and delete files in its folder";
     } else if (cause instanceof UnsatisfiedLinkError) {
       text =
-          "a codec could not be loaded. Set the hub's ZstdTempFolder and org.xerial.snappy.tempdir to a folder that is not noexec";
+          "a codec could not be loaded. The hub's install folder must be whole, and must not be noexec";
     } else if (cause instanceof OutOfMemoryError) {
       text = "the hub ran out of memory. Give it a larger heap";
     }

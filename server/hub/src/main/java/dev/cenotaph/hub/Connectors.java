@@ -1,12 +1,10 @@
 package dev.cenotaph.hub;
 
 import com.google.common.io.MoreFiles;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.connector.Connector;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +38,7 @@ final class Connectors {
     if (Files.isDirectory(folders)) {
       for (Path folder : MoreFiles.listFiles(folders)) {
         if (Files.isDirectory(folder)) {
-          all.addAll(ownOf(new URLClassLoader(folder.toString(), jarsIn(folder), hub)));
+          all.addAll(ownOf(new ConnectorLoader(folder, hub)));
         }
       }
     }
@@ -64,13 +62,5 @@ final class Connectors {
         .filter(provider -> loader.equals(provider.type().getClassLoader()))
         .map(ServiceLoader.Provider::get)
         .toList();
-  }
-
-  private static URL[] jarsIn(Path folder) throws IOException {
-    return MoreFiles.listFiles(folder).stream()
-        .filter(file -> MoreFiles.getFileExtension(file).equals("jar"))
-        .sorted()
-        .map(jar -> Io.call(() -> jar.toUri().toURL()))
-        .toArray(URL[]::new);
   }
 }
