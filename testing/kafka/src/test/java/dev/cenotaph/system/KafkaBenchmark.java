@@ -55,7 +55,7 @@ class KafkaBenchmark extends KafkaFixture {
         for (int ahead : List.of(0, Math.max(2, RECORDS_AHEAD / batch))) {
           time(
               round,
-              "send %d, %d ahead".formatted(batch, ahead),
+              "send " + batch + ", " + ahead + " ahead",
               () -> sendGated(gate, batch, ahead));
           time(round, "poll " + batch, () -> poll("gated", gate, batch));
         }
