@@ -1,7 +1,9 @@
 """Idempotency keys that say when they were made, so that a shard can refuse a very late repeat."""
 
+import itertools
 import time
 import uuid
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from ._http import Response
@@ -25,6 +27,11 @@ class Keys:
 
     def new(self) -> Key:
         return Key(f"at={_now_ms() + self._behind_ms};{uuid.uuid4().hex}", time.monotonic())
+
+    def series(self) -> Iterator[Key]:
+        """Keys with one date. Drawing a random number for each would cost more than its write."""
+        stem = self.new()
+        return (Key(f"{stem.text}-{number}", stem.made_at) for number in itertools.count())
 
     def instead_of(self, key: Key, response: Response) -> Key | None:
         """Another key, if only a wrong clock has made the shard refuse this one as too old."""

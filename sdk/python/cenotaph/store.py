@@ -3,7 +3,6 @@
 import base64
 import itertools
 import zlib
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -14,7 +13,7 @@ from typing import Any
 from ._http import Request, Response, Rounds, Transport, items
 from ._ids import checked, segment
 from ._keys import Key, Keys
-from .errors import CenotaphError, Refused, Unavailable
+from .errors import CenotaphError, Problem, Refused, Unavailable
 
 _CALLS_AT_ONCE = 16
 
@@ -70,10 +69,37 @@ class _Pending:
     ended: bool = False
     error: CenotaphError | None = None
 
-    def entry(self, keys: Keys) -> dict[str, object]:
-        self.once = keys.new()
+    def entry(self, once: Key) -> dict[str, object]:
+        self.once = once
         value = base64.b64encode(self.write.value).decode()
-        return {**vars(self.write), "value": value, "idempotency_key": self.once.text}
+        return {**vars(self.write), "value": value, "idempotency_key": once.text}
+
+    @property
+    def batchable(self) -> bool:
+        return len(self.write.value) <= _BATCHED_VALUE_BYTES
+
+    def may_join(self, run: "list[_Pending]") -> bool:
+        return (
+            len(run) < _BATCH_WRITES
+            and self.batchable
+            and run[0].batchable
+            and self.write.generation == run[0].write.generation
+        )
+
+
+def _waves(pending: list[_Pending]) -> list[list[list[_Pending]]]:
+    """Cuts each subject's writes into runs that fit in one call. A wave has one run of each."""
+    runs: dict[str, list[list[_Pending]]] = {}
+    for one in pending:
+        own = runs.setdefault(one.write.subject, [])
+        if not (own and one.may_join(own[-1])):
+            own.append([])
+        own[-1].append(one)
+    waves: dict[int, list[list[_Pending]]] = {}
+    for own in runs.values():
+        for number, run in enumerate(own):
+            waves.setdefault(number, []).append(run)
+    return list(waves.values())
 
 
 class _Outage:
@@ -95,7 +121,7 @@ class _Outage:
 
     def spare(self, due: list[_Pending]) -> list[_Pending]:
         """Ends the writes that must not be sent, and gives the others."""
-        for one in due:
+        for one in due if self._by_subject else []:
             subject = one.write.subject
             if why := self._by_subject.get(subject) or self._by_shard.get(self._shard_of(subject)):
                 one.ended = True
@@ -123,17 +149,13 @@ class Store:
     def put_many(self, writes: Sequence[Write]) -> list[CenotaphError | None]:
         """Gives each write's error, or None if it is stored.
 
-        Different subjects share calls, and each subject's writes are made in order. Once a write
-        is Unavailable, those that are still to go to its shard are Unavailable too, unsent.
+        Writes share calls, and each subject's are made in order. Once a write is Unavailable, those
+        that are still to go to its shard are Unavailable too, unsent.
         """
-        # A write that is tried again must not follow a later one of its subject.
-        waves: dict[int, list[int]] = {}
-        counts: Counter[str] = Counter()
-        for index, write in enumerate(writes):
+        for write in writes:
+            checked(write.subject)
             checked(write.key)
             _whole(write.value)
-            counts[checked(write.subject)] += 1
-            waves.setdefault(counts[write.subject], []).append(index)
         pending = [_Pending(write) for write in writes]
         outage = _Outage(self._known_shard)
 
@@ -142,12 +164,16 @@ class Store:
                 put(group)
                 outage.note(group)
 
+        def send_singly(run: list[_Pending]) -> None:
+            for one in run:
+                send(self._put_singly, [one])
+
         with ThreadPoolExecutor(_CALLS_AT_ONCE) as threads:
-            for wave in waves.values():
-                due = outage.spare([pending[index] for index in wave])
+            for wave in _waves(pending):
+                due = [run for run in wave if outage.spare(run)]
                 list(threads.map(partial(send, self._put_batch), self._batches(due)))
-                left = [[one] for one in due if not one.ended]
-                list(threads.map(partial(send, self._put_singly), left))
+                left = ([one for one in run if not one.ended] for run in due)
+                list(threads.map(send_singly, filter(None, left)))
         return [one.error for one in pending]
 
     def get(self, subject: str, key: str) -> bytes | None:
@@ -192,21 +218,24 @@ class Store:
         path = f"/v1/jobs/{segment(job.id)}/ack?shard="
         self._call_shard(job.subject, lambda shard: Request("POST", f"{path}{shard}")).ok()
 
-    def _batches(self, due: list[_Pending]) -> list[list[_Pending]]:
-        by_shard: dict[int, list[_Pending]] = {}
+    def _batches(self, runs: list[list[_Pending]]) -> list[list[_Pending]]:
+        by_shard: dict[int, list[list[_Pending]]] = {}
         with suppress(CenotaphError):  # Each write then goes alone, and gets its own error.
-            for one in due:
-                if len(one.write.value) <= _BATCHED_VALUE_BYTES:
-                    by_shard.setdefault(self._shard_of(one.write.subject).number, []).append(one)
-        return [
-            own[at : at + _BATCH_WRITES]
-            for own in by_shard.values()
-            for at in range(0, len(own), _BATCH_WRITES)
-        ]
+            for run in runs:
+                if run[0].batchable:
+                    own = by_shard.setdefault(self._shard_of(run[0].write.subject).number, [[]])
+                    if len(own[-1]) + len(run) > _BATCH_WRITES:
+                        own.append([])
+                    own[-1] += run
+        return [batch for own in by_shard.values() for batch in own]
 
     def _put_batch(self, batch: list[_Pending]) -> None:
-        """Ends the writes that are stored or refused, and leaves the others to go alone."""
-        request = Request.post("/v1/writes", {"writes": [one.entry(self._keys) for one in batch]})
+        """Ends the writes that are stored or refused, and leaves the others to go alone.
+
+        One that a later write of its subject has overtaken ends with its error instead.
+        """
+        entries = map(_Pending.entry, batch, self._keys.series())
+        request = Request.post("/v1/writes", {"writes": list(entries)})
         try:
             response = self._call(batch[0].write.subject, request)
         except CenotaphError as error:
@@ -216,11 +245,16 @@ class Store:
         if response.status not in (200, 207):
             return
         failures = {failure["index"]: failure for failure in response.json()["failures"]}
-        for index, one in enumerate(batch):
-            if index not in failures:
+        stored: set[str] = set()
+        for index, one in reversed(list(enumerate(batch))):
+            failure = failures.get(index)
+            if failure is None:
                 one.ended = True
-            elif failures[index]["status"] == 409:
-                one.ended, one.error = True, _refused(failures[index])
+                stored.add(one.write.subject)
+            elif failure["status"] == 409:
+                one.ended, one.error = True, _refused(failure)
+            elif one.write.subject in stored:
+                one.ended, one.error = True, Problem(failure["status"], failure)
         if any(failure["status"] == 421 for failure in failures.values()):
             with suppress(CenotaphError):
                 self._shards(afresh=True)

@@ -1,5 +1,5 @@
 import { crc32 } from "node:zlib";
-import { CenotaphError, Refused, Unavailable } from "./errors.js";
+import { CenotaphError, Problem, Refused, Unavailable } from "./errors.js";
 import { items, post, type Request, type Response, type Rounds, type Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
 import { type Key, Keys } from "./keys.js";
@@ -40,12 +40,12 @@ interface Pending {
   outcome?: CenotaphError | null | undefined;
 }
 
-interface Failure {
+type Failure = {
   index: number;
   status: number;
   reason: string;
   expected_generation: number;
-}
+};
 
 interface Shard {
   shard: number;
@@ -109,32 +109,30 @@ export class Store {
   }
 
   /**
-   * Gives each write's error, or null if it is stored. Different subjects share calls, and each
-   * subject's writes are made in order. Once a write is Unavailable, those that are still to go to
-   * its shard are Unavailable too, unsent.
+   * Gives each write's error, or null if it is stored. Writes share calls, and each subject's are
+   * made in order. Once a write is Unavailable, those that are still to go to its shard are
+   * Unavailable too, unsent.
    */
   async putMany(writes: readonly Write[]): Promise<(CenotaphError | null)[]> {
-    // A write that is tried again must not follow a later one of its subject.
-    const waves: Pending[][] = [];
-    const counts = new Map<string, number>();
-    const pending = writes.map((write): Pending => ({ write }));
-    for (const one of pending) {
-      checked(one.write.key);
-      const earlier = counts.get(checked(one.write.subject)) ?? 0;
-      counts.set(one.write.subject, earlier + 1);
-      (waves[earlier] ??= []).push(one);
+    for (const { subject, key } of writes) {
+      checked(subject);
+      checked(key);
     }
+    const pending = writes.map((write): Pending => ({ write }));
     const outage = new Outage((subject) => ownerIn(this.#table, subject)?.shard);
-    const send = (groups: Pending[][], put: (group: Pending[]) => Promise<void>) =>
-      sideBySide(groups, async (group) => {
-        const due = outage.spare(group);
-        if (due.length > 0) await put(due);
-        outage.note(due);
+    const send = async (group: Pending[], put: (group: Pending[]) => Promise<void>) => {
+      const due = outage.spare(group);
+      if (due.length > 0) await put(due);
+      outage.note(due);
+    };
+    for (const wave of wavesOf(pending)) {
+      const due = wave.filter((run) => outage.spare(run).length > 0);
+      await sideBySide(await this.#batches(due), (batch) => send(batch, (b) => this.#putBatch(b)));
+      await sideBySide(due, async (run) => {
+        for (const one of run.filter(({ outcome }) => outcome === undefined)) {
+          await send([one], (alone) => this.#putSingly(alone));
+        }
       });
-    for (const wave of waves) {
-      await send(await this.#batches(outage.spare(wave)), (batch) => this.#putBatch(batch));
-      const left = wave.filter((one) => one.outcome === undefined).map((one) => [one]);
-      await send(left, (alone) => this.#putSingly(alone));
     }
     return pending.map((one) => one.outcome ?? null);
   }
@@ -188,28 +186,32 @@ export class Store {
     (await this.#callShard(job.subject, (shard) => ({ method: "POST", path: path + shard }))).ok();
   }
 
-  async #batches(wave: Pending[]): Promise<Pending[][]> {
+  async #batches(wave: Pending[][]): Promise<Pending[][]> {
     if (wave.length === 0) return [];
     // Without the table each write goes alone, and gets its own error.
     if ((await this.#shards().catch(ownError)) instanceof CenotaphError) return [];
     const batches: Pending[][] = [];
     const open = new Map<number | undefined, Pending[]>();
-    for (const one of wave.filter(({ write }) => write.value.length <= BATCHED_VALUE_BYTES)) {
-      const shard = (await this.#shardOf(one.write.subject))?.shard;
+    for (const run of wave.filter(([first]) => batchable(first!))) {
+      const shard = (await this.#shardOf(run[0]!.write.subject))?.shard;
       let batch = open.get(shard);
-      if (batch === undefined || batch.length === BATCH_WRITES) {
+      if (batch === undefined || batch.length + run.length > BATCH_WRITES) {
         batch = [];
         open.set(shard, batch);
         batches.push(batch);
       }
-      batch.push(one);
+      batch.push(...run);
     }
     return batches;
   }
 
-  /** Ends the writes that are stored or refused, and leaves the others to go alone. */
+  /**
+   * Ends the writes that are stored or refused, and leaves the others to go alone. One that a later
+   * write of its subject has overtaken ends with its error instead.
+   */
   async #putBatch(batch: Pending[]): Promise<void> {
-    for (const one of batch) one.once = this.#keys.make();
+    const stem = this.#keys.make();
+    batch.forEach((one, index) => (one.once = { ...stem, text: `${stem.text}-${index}` }));
     const writes = batch.map(({ write: { subject, generation, key, value }, once }) => ({
       subject,
       generation,
@@ -223,9 +225,18 @@ export class Store {
       for (const one of batch) one.outcome = response;
     } else if (response.status === 200 || response.status === 207) {
       const { failures } = response.json<{ failures: Failure[] }>();
-      for (const one of batch) one.outcome = null;
-      for (const { index, status, reason, expected_generation: expected } of failures) {
-        batch[index]!.outcome = status === 409 ? new Refused(reason, expected) : undefined;
+      const failed = new Map(failures.map((failure) => [failure.index, failure]));
+      const stored = new Set<string>();
+      for (const [index, one] of [...batch.entries()].reverse()) {
+        const failure = failed.get(index);
+        if (!failure) {
+          one.outcome = null;
+          stored.add(one.write.subject);
+        } else if (failure.status === 409) {
+          one.outcome = new Refused(failure.reason, failure.expected_generation);
+        } else if (stored.has(one.write.subject)) {
+          one.outcome = new Problem(failure.status, failure);
+        }
       }
       if (failures.some(({ status }) => status === 421)) await this.#shards(true).catch(ownError);
     }
@@ -314,6 +325,37 @@ export class Store {
     // Part-way through a split, a shard may serve no subject yet.
     this.#table = table.filter((one) => one.modulus > 0);
   }
+}
+
+function batchable({ write }: Pending): boolean {
+  return write.value.length <= BATCHED_VALUE_BYTES;
+}
+
+function mayJoin(one: Pending, run: Pending[]): boolean {
+  const first = run[0]!;
+  return (
+    run.length < BATCH_WRITES &&
+    batchable(one) &&
+    batchable(first) &&
+    one.write.generation === first.write.generation
+  );
+}
+
+/** Cuts each subject's writes into runs that fit in one call. A wave has one run of each. */
+function wavesOf(pending: Pending[]): Pending[][][] {
+  const waves: Pending[][][] = [];
+  const newest = new Map<string, { run: Pending[]; wave: number }>();
+  for (const one of pending) {
+    const last = newest.get(one.write.subject);
+    if (last && mayJoin(one, last.run)) {
+      last.run.push(one);
+    } else {
+      const next = { run: [one], wave: last ? last.wave + 1 : 0 };
+      newest.set(one.write.subject, next);
+      (waves[next.wave] ??= []).push(next.run);
+    }
+  }
+  return waves;
 }
 
 async function sideBySide<T>(items: T[], call: (item: T) => Promise<void>): Promise<void> {

@@ -111,6 +111,7 @@ public final class Repeats {
     ShardMap halves = portion.hasSplit() ? portion.map() : null;
     BitSet repeated = new BitSet(0);
     Map<TurnedAway, BitSet> turnedAway = new LinkedHashMap<>();
+    boolean roomRanOut = false;
     for (int i = 0, kept = 0; i < writes.size(); i++) {
       Sender sender = filed(writes.sender(i));
       Write write = writes.object(i);
@@ -118,6 +119,11 @@ public final class Repeats {
       if (verdict == Verdict.NEW) {
         verdict = write == null ? table.judge(sender, writes.id(i)) : judge(table, write);
       }
+      // If room came free part-way, a write that is sent again would land after a later one.
+      if (roomRanOut && verdict == Verdict.NEW && write != null && write.idempotencyKey() != null) {
+        verdict = Verdict.NO_ROOM;
+      }
+      roomRanOut |= verdict == Verdict.NO_ROOM;
       TurnedAway why =
           halves != null && writes.shard(i, halves) != portion.shard()
               ? OTHER_HALF

@@ -18,14 +18,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepeatsTest {
   private long nanos;
+  private long nanosARead;
   private final Ticker clock =
       new Ticker() {
         @Override
         public long read() {
+          nanos += nanosARead;
           return nanos;
         }
       };
@@ -76,6 +79,24 @@ class RepeatsTest {
     assertThat(sorted.turnedAway().keySet())
         .singleElement()
         .matches(why -> why.getDetail().contains("has no date"));
+  }
+
+  @Test
+  void roomThatComesFreeWithinABatchLetsNoWriteOvertakeAnother() {
+    StoredWrites table = new StoredWrites(bounds);
+    var repeats = new Repeats(() -> table, new Ownership(0, 1));
+    assertThat(repeats.sort(datedWrites("filler", 200)).turnedAway()).hasSize(1);
+    List<Write> batch = datedWrites("later", 50);
+
+    nanosARead = Duration.ofSeconds(10).toNanos();
+    assertThat(repeats.sort(batch).writes()).isEmpty();
+
+    assertThat(repeats.sort(batch).writes()).isEqualTo(batch);
+  }
+
+  private static List<Write> datedWrites(String name, int count) {
+    String date = "at=" + System.currentTimeMillis() + ";";
+    return IntStream.range(0, count).mapToObj(i -> keyed(date + name + i)).toList();
   }
 
   private StoredWrites tableThatHasForgotten(Write first) {
