@@ -8,7 +8,7 @@ so a bug loses live data. The design therefore has two aims: never lose a live r
 ## Two rules for safety
 
 1. **Every file that a hub writes is named for the seal, and every commit requires that seal.** The seal is an empty snapshot at the head of the branch `cenotaph`. Once it has moved, such a file is in the table or never will be.
-2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under a seal that led to the present one and that no snapshot has.
+2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under another seal that no snapshot has. It deletes none while [another state of the table](bugs/iceberg-1-owners-changes-around-a-round.md) needs any.
 
 A crash, a paused hub, a second hub and a lost answer then need no code of their own. The list of expired files is one more such file, so it needs no pointer from the seal.
 A commit proxy can use the same seal: it adds the same requirement to other writers' commits.

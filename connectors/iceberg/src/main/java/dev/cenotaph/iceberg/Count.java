@@ -1,6 +1,5 @@
 package dev.cenotaph.iceberg;
 
-import dev.cenotaph.hub.connector.Fences;
 import dev.cenotaph.hub.connector.Job;
 import dev.cenotaph.iceberg.files.Uncovered;
 import dev.cenotaph.iceberg.parquet.RawFile;
@@ -27,7 +26,7 @@ final class Count {
 
   private static final int ATTEMPTS = 20;
 
-  final Fences fences;
+  final RowFences fences;
   final Map<Job.Owner, Long> found = new HashMap<>();
 
   /** The tags, branches and staged writes that have such rows, and that no round changes. */
@@ -40,7 +39,7 @@ final class Count {
 
   private Set<Long> snapshotsSeen = Set.of();
 
-  Count(Fences fences) {
+  Count(RowFences fences) {
     this.fences = fences;
   }
 

@@ -41,22 +41,13 @@ final class Coverage {
                 names.generation(),
                 Set.of(TypeID.INTEGER, TypeID.LONG),
                 "an int or a long"));
-    // The seal remembers the columns even after the owners have expired the older schemas.
-    if (namedAnother(table, names.subject(), columns.subject())
-        || namedAnother(table, names.generation(), columns.generation())
-        || Seal.of(table)
-            .filter(seal -> seal.names().equals(names) && !seal.columns().equals(columns))
-            .isPresent()) {
+    if (Seal.of(table)
+        .filter(seal -> seal.names().equals(names) && !seal.columns().equals(columns))
+        .isPresent()) {
       throw new Uncovered(
-          "its subject or generation column has been replaced by another of that name. Once every row has the right values, give the column a name that the table never had, and mend the settings");
+          "its subject or generation column has been replaced by another of that name. Once every row has the right values, give the column a new name, and mend the settings");
     }
     return columns;
-  }
-
-  private static boolean namedAnother(TableMetadata table, String name, int id) {
-    return table.schemas().stream()
-        .map(schema -> schema.asStruct().field(name))
-        .anyMatch(field -> field != null && field.fieldId() != id);
   }
 
   private static int column(TableMetadata table, String name, Set<TypeID> types, String kinds) {

@@ -27,7 +27,8 @@ final class Finder {
 
   /** A copy under this seal was made by these fences, perhaps before a crash. */
   boolean knownClean(SealedTable table, ContentFile<?> file) {
-    if (file.location().startsWith(table.ownFolder()) && table.isOfThisSeal(file.location())) {
+    if (file.location().startsWith(table.ownFolder())
+        && SealedTable.isUnderSealOf(table.current(), file.location())) {
       dirty.put(table.io().path(file.location()), false);
     }
     return !dirty.getOrDefault(table.io().path(file.location()), true);

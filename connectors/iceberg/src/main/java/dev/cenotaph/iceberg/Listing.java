@@ -39,11 +39,11 @@ final class Listing {
 
   private final Map<String, ContentFile<?>> files = new HashMap<>();
 
-  private Listing(SealedTable table, Workers workers, Predicate<Snapshot> which) {
+  private Listing(TableMetadata state, TableFiles io, Workers workers, Predicate<Snapshot> which) {
     this.workers = workers;
-    metadata = table.refresh();
+    metadata = state;
     snapshots = metadata.snapshots().stream().filter(which).toList();
-    io = table.io();
+    this.io = io;
   }
 
   /** Every snapshot that the table has now. */
@@ -51,11 +51,20 @@ final class Listing {
     return after(-1, table, workers);
   }
 
+  /** Every snapshot of a state that the catalog does not have. */
+  static Listing of(TableMetadata state, TableFiles io, Workers workers)
+      throws IOException, InterruptedException {
+    Listing listing = new Listing(state, io, workers, one -> true);
+    listing.read(-1);
+    return listing;
+  }
+
   /** Only the files that were committed after a sequence number. */
   static Listing after(long sequence, SealedTable table, Workers workers)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      Listing listing = new Listing(table, workers, one -> one.sequenceNumber() > sequence);
+      Listing listing =
+          new Listing(table.refresh(), table.io(), workers, one -> one.sequenceNumber() > sequence);
       try {
         listing.read(sequence);
         return listing;

@@ -5,18 +5,15 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Splitter;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.iceberg.files.Uncovered;
 import dev.cenotaph.iceberg.parquet.OwnerColumns;
 import dev.cenotaph.protocol.Json;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A round's progress, kept in the summary of an empty snapshot at the head of a branch. It is saved
@@ -24,6 +21,7 @@ import org.apache.iceberg.TableMetadata;
  * hub that has been replaced.
  *
  * @param fences the {@link FencePoint} that the round applies
+ * @param since the point of the first round with these columns, from which seals have guarded them
  * @param names the two columns as the settings name them
  * @param columns their ids. A column that is dropped and added again has the name, but not the
  *     rows.
@@ -33,6 +31,7 @@ import org.apache.iceberg.TableMetadata;
 record Seal(
     Stage stage,
     String fences,
+    @Nullable String since,
     LakeSettings.Columns names,
     OwnerColumns columns,
     long asked,
@@ -41,10 +40,6 @@ record Seal(
     long rewrittenAtMs) {
   static final String BRANCH = "cenotaph";
   private static final String KEY = "cenotaph.seal";
-  private static final String PASSED = "cenotaph.passed";
-
-  /** A round takes at most three seals, and its files are tidied when it ends. */
-  private static final int PASSED_KEPT = 100;
 
   enum Stage {
     REWRITING,
@@ -54,10 +49,15 @@ record Seal(
   }
 
   static Seal begin(
-      FencePoint fences, LakeSettings.Columns names, OwnerColumns columns, long asked) {
+      FencePoint fences,
+      FencePoint since,
+      LakeSettings.Columns names,
+      OwnerColumns columns,
+      long asked) {
     return new Seal(
         Stage.REWRITING,
         fences.toString(),
+        since.toString(),
         names,
         columns,
         asked,
@@ -70,6 +70,7 @@ record Seal(
     return new Seal(
         Stage.WAITING,
         fences,
+        since,
         names,
         columns,
         asked,
@@ -79,7 +80,8 @@ record Seal(
   }
 
   Seal finished() {
-    return new Seal(Stage.FINISHED, fences, names, columns, asked, beganAtMs, cut, rewrittenAtMs);
+    return new Seal(
+        Stage.FINISHED, fences, since, names, columns, asked, beganAtMs, cut, rewrittenAtMs);
   }
 
   FencePoint point() {
@@ -105,15 +107,6 @@ record Seal(
     }
   }
 
-  /** The ids of the seals that led to the table's present one, the latest first. */
-  static List<String> passed(TableMetadata table) {
-    if (table.ref(BRANCH) == null) {
-      return List.of();
-    }
-    Snapshot head = table.snapshot(table.ref(BRANCH).snapshotId());
-    return Splitter.on(',').omitEmptyStrings().splitToList(head.summary().getOrDefault(PASSED, ""));
-  }
-
   static boolean is(Snapshot snapshot) {
     return snapshot.summary() != null && snapshot.summary().containsKey(KEY);
   }
@@ -137,13 +130,7 @@ record Seal(
     if (table.ref(BRANCH) != null) {
       json.put("parent-snapshot-id", requireNonNull(table.ref(BRANCH)).snapshotId());
     }
-    String present = Long.toString(table.ref(BRANCH) == null ? 0 : table.ref(BRANCH).snapshotId());
     json.putObject("summary")
-        .put(
-            PASSED,
-            Stream.concat(Stream.of(present), passed(table).stream())
-                .limit(PASSED_KEPT)
-                .collect(Collectors.joining(",")))
         .put("operation", "append")
         .put(KEY, Json.MAPPER.valueToTree(this).toString());
     return SnapshotParser.fromJson(json.toString());

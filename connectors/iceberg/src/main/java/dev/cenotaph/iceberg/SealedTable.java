@@ -72,12 +72,8 @@ final class SealedTable implements TableOperations {
   }
 
   private Identity identify(TableMetadata table) {
-    SnapshotRef seal = table.ref(Seal.BRANCH);
     return new Identity(
-        table.uuid(),
-        table.location(),
-        seal == null ? 0 : seal.snapshotId(),
-        Coverage.ofTable(table, names));
+        table.uuid(), table.location(), sealOf(table), Coverage.ofTable(table, names));
   }
 
   /** Empty if no round has begun with these columns. */
@@ -111,18 +107,14 @@ final class SealedTable implements TableOperations {
     return ownFolder() + "/" + identity.seal + "-" + file;
   }
 
-  /** Whether a file of {@link #ownFolder} was written under the present seal. */
-  boolean isOfThisSeal(String path) {
-    return TableFiles.nameOf(path).startsWith(identity.seal + "-");
+  /** Whether a file of {@link #ownFolder} was written under a state's seal. */
+  static boolean isUnderSealOf(TableMetadata state, String path) {
+    return TableFiles.nameOf(path).startsWith(sealOf(state) + "-");
   }
 
-  /**
-   * Whether a file of {@link #ownFolder} was written under a seal that led to the present one. Any
-   * other may belong to a later state of a catalog that has been restored.
-   */
-  boolean isOfAPassedSeal(String path) {
-    String file = TableFiles.nameOf(path);
-    return Seal.passed(current).contains(file.substring(0, file.indexOf('-')));
+  private static long sealOf(TableMetadata state) {
+    SnapshotRef seal = state.ref(Seal.BRANCH);
+    return seal == null ? 0 : seal.snapshotId();
   }
 
   @Override

@@ -56,10 +56,14 @@ final class TableWork {
   }
 
   boolean isHeld() {
-    return count != null && !count.holders.isEmpty();
+    return count != null && (!count.holders.isEmpty() || count.fences.hasDoubted());
   }
 
   String waitingFor() {
+    if (count != null && count.fences.hasDoubted()) {
+      return name
+          + ", where a reopened subject has rows with no generation. Fill it in, expire the older snapshots, and run store round";
+    }
     return count == null || count.holders.isEmpty()
         ? waitingFor
         : "%s, where %s holds erased rows. Drop or publish it, and run store round"
@@ -84,14 +88,14 @@ final class TableWork {
       if (seal == null || fences == null) {
         table = begin(table);
       } else if (seal.stage() == Seal.Stage.REWRITING) {
-        table = rewrite(table, seal, finder(fences));
+        table = rewrite(table, seal, finder(table, fences));
       } else if (seal.stage() == Seal.Stage.WAITING) {
         long due = seal.rewrittenAtMs() + 1000 * settings.keepSnapshotsS();
         if (now < due) {
           return waitUntil(due, "the expiry of the old snapshots of " + name);
         }
         shift.requireLeave();
-        Expiry expiry = new Expiry(table, finder(fences), shift);
+        Expiry expiry = new Expiry(table, finder(table, fences), shift);
         shift.requireLeave();
         table = finished(expiry.run(seal));
       } else {
@@ -124,7 +128,7 @@ final class TableWork {
       if (finished != null && finished.point().position() > fences.point().position()) {
         fences = finished;
       }
-      Count fresh = new Count(fences);
+      Count fresh = new Count(new RowFences(fences, guardedSince(table)));
       if (finished != null || fences.point().position() > 0) {
         // This comes first, since it shows that the table has all its files.
         fresh.catchUp(table, shift);
@@ -150,16 +154,28 @@ final class TableWork {
   private SealedTable begin(SealedTable table) throws IOException, InterruptedException {
     shift.requireLeave();
     long asked = shift.job().roundsAsked();
+    FencePoint since = guardedSince(table).point();
     SealedTable moved =
-        table.move(Seal.begin(shift.job().horizon().point(), table.names, table.columns(), asked));
+        table.move(
+            Seal.begin(shift.job().horizon().point(), since, table.names, table.columns(), asked));
     began = true;
     finder = null;
     return moved;
   }
 
-  private Finder finder(Fences fences) {
+  /** If no seal of this history has guarded the columns, that begins only now. */
+  private Fences guardedSince(SealedTable table) {
+    return table
+        .seal()
+        .map(Seal::since)
+        .flatMap(FencePoint::parse)
+        .flatMap(shift.job()::at)
+        .orElseGet(shift.job()::horizon);
+  }
+
+  private Finder finder(SealedTable table, Fences fences) {
     if (finder == null) {
-      finder = new Finder(fences);
+      finder = new Finder(new RowFences(fences, guardedSince(table)));
     }
     return finder;
   }

@@ -18,8 +18,8 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 
 /**
- * The only code that deletes a file. A file goes if no snapshot has it, and it was either written
- * or scheduled by a hub under an earlier seal. No commit that could add such a file can still land.
+ * The only code that deletes a file. It takes the files that hubs wrote or scheduled under another
+ * seal, and that no snapshot has. It deletes none while one of the {@link OtherStates} needs any.
  */
 final class Tidy {
   private static final String SCHEDULE = "expired.avro";
@@ -45,7 +45,8 @@ final class Tidy {
     List<String> schedules = new ArrayList<>();
     Set<String> going = new HashSet<>();
     for (String path : table.io().list(table.ownFolder())) {
-      if (OWN.matcher(TableFiles.nameOf(path)).matches() && table.isOfAPassedSeal(path)) {
+      if (OWN.matcher(TableFiles.nameOf(path)).matches()
+          && !SealedTable.isUnderSealOf(table.current(), path)) {
         if (path.endsWith(SCHEDULE)) {
           schedules.add(path);
           going.addAll(read(table, path));
@@ -55,6 +56,9 @@ final class Tidy {
       }
     }
     going.removeAll(inUse(table, shift));
+    if (!going.isEmpty()) {
+      OtherStates.requireNoneNeeds(going, table, shift.workers());
+    }
     shift.requireLeave();
     table.io().delete(going);
     table.io().delete(schedules);

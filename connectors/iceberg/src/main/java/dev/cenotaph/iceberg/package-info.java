@@ -11,6 +11,6 @@
  *
  * <p>Two rules keep live rows safe through any crash or pause, and while two hubs work at once.
  * Every commit requires the seal that its files were written under. And only {@code Tidy} deletes a
- * file, once that seal has moved and no snapshot has the file.
+ * file, once that seal has moved and no state that the table could go on from has the file.
  */
 package dev.cenotaph.iceberg;

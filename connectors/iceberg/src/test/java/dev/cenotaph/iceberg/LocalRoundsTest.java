@@ -53,6 +53,8 @@ class LocalRoundsTest extends RoundContract {
   void aReopenedSubjectKeepsOnlyTheRowsOfTheNewGeneration() throws Exception {
     Twins pay = new Twins(lake, "pay");
     pay.append("ann", "ann@1", "ann@3", "ann@3", "bo@1", "bo@3");
+    // A row with no generation is known to be old only if the table had a round before the erasure.
+    lake.hub().round();
     lake.fence("ann", "ann", "bo");
 
     Job.Report report = lake.hub().round();
@@ -67,8 +69,6 @@ class LocalRoundsTest extends RoundContract {
     Twins pay = new Twins(lake, "pay");
     pay.both(table -> table.updateSchema().deleteColumn("generation").commit());
     pay.append("ann", "bo", "cy", "di");
-    // With the first schema gone, it is a table that never had a generation.
-    pay.both(table -> table.expireSnapshots().cleanExpiredMetadata(true).commit());
     pay.both(table -> table.updateSpec().removeField("day").commit());
     pay.both(
         table ->
@@ -221,6 +221,11 @@ class LocalRoundsTest extends RoundContract {
 
     lake.catalog.pointers.putAll(pointers);
     assertThat(hub.turn().faults()).singleElement().asString().contains("is missing");
+    try (var files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
     for (var file : backup.entrySet()) {
       Files.write(file.getKey(), file.getValue());
     }

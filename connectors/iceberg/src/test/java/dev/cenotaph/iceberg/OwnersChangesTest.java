@@ -1,18 +1,28 @@
 package dev.cenotaph.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.hub.connector.FencePoint;
+import dev.cenotaph.hub.connector.Job;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a table's owners do around a round must neither lose live rows nor hide erased ones. */
 class OwnersChangesTest {
@@ -68,19 +78,42 @@ class OwnersChangesTest {
     assertARoundKeeps(staged, "ed");
   }
 
-  @Test
-  void aColumnThatWasReplacedBeforeTheFirstRoundIsRefusedUntilItHasANewName() throws Exception {
-    pay.append("ann@3");
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aReopenedSubjectsRowsOutliveAColumnThatWasReplacedBeforeTheFirstRound(
+      boolean schemasExpired, boolean compacted) throws Exception {
+    pay.append("ed@3", "fay@3", "gus");
     pay.table().updateSchema().renameColumn("generation", "former").commit();
     pay.table().updateSchema().addColumn("generation", Types.LongType.get()).commit();
-    lake.fence("ann", "ann");
+    pay.append("hal");
+    if (compacted) {
+      pay.compact();
+    }
+    if (schemasExpired) {
+      pay.table()
+          .expireSnapshots()
+          .expireOlderThan(Long.MAX_VALUE)
+          .cleanExpiredMetadata(true)
+          .commit();
+      assertThat(pay.table().schemas()).hasSize(1);
+    }
+    lake.fence("ann", "ed", "ed", "fay", "fay", "fay");
 
-    assertThat(lake.hub().round().faults()).singleElement().asString().contains("replaced by");
-    assertThatThrownBy(new Lake(lake.settings())::check).hasMessageContaining("replaced by");
+    for (int round = 0; round < 2; round++) {
+      Job.Report report = lake.hub().round();
 
-    lake.covered.put(pay.name, new LakeSettings.Columns("customer", "former"));
-    assertThat(lake.hub().round().faults()).isEmpty();
-    assertThat(pay.subjects()).containsExactly("ann", "bo", "cy", "di");
+      assertThat(pay.subjects()).containsExactly("bo", "cy", "di", "ed", "gus", "hal");
+      assertThat(report.found()).containsOnlyKeys(new Job.Owner("ed", 1));
+      assertThat(report.waitingFor()).contains("db.pay", "no generation", "Fill it in");
+    }
+
+    // The owners take the first column back, which makes the table its twin's equal again.
+    pay.table().updateSchema().deleteColumn("generation").commit();
+    pay.table().updateSchema().renameColumn("former", "generation").commit();
+    pay.table().manageSnapshots().removeBranch(Seal.BRANCH).commit();
+    pay.append("ivy");
+    pay.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    pay.assertClean(lake.hub().round());
   }
 
   @Test
@@ -102,6 +135,81 @@ class OwnersChangesTest {
     lake.keepSnapshotsS = 0;
     pay.assertClean(lake.hub().turn());
     assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  /** The newer state may be one that no hub has seen, or one in the middle of a round. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRoundOnAnOlderCatalogDeletesNothingThatTheNewerOneNeeds(boolean inARound) throws Exception {
+    // Each state then names only the two before it.
+    pay.table().updateProperties().set("write.metadata.previous-versions-max", "2").commit();
+    var older = Map.copyOf(lake.catalog.pointers);
+    pay.append("ed", "fay");
+    lake.fence("ann");
+    if (inARound) {
+      lake.keepSnapshotsS = 3600;
+      lake.hub().round();
+      lake.keepSnapshotsS = 0;
+    }
+    long newest = pay.table().currentSnapshot().snapshotId();
+    var newer = Map.copyOf(lake.catalog.pointers);
+
+    lake.catalog.pointers.putAll(older);
+    lake.fence("bo");
+    Job.Report onOlder = lake.hub().round();
+    lake.catalog.pointers.putAll(newer);
+
+    assertThat(pay.table().currentSnapshot().snapshotId()).isEqualTo(newest);
+    pay.assertNoLoss();
+    assertThat(onOlder.clean()).isEqualTo(FencePoint.START);
+
+    // Now the trial is the other state, and the owners give it up.
+    giveUpAsAdvised(lake.hub().round());
+    pay.assertClean(lake.hub().round());
+    assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  @Test
+  void aRestoreThatIsToStayGoesOnOnceTheOwnersSaySoAndTheNextIsAskedAboutAgain() throws Exception {
+    for (String subject : List.of("ann", "bo")) {
+      var older = Map.copyOf(lake.catalog.pointers);
+      pay.append("ed");
+      lake.catalog.pointers.putAll(older);
+      lake.fence(subject);
+
+      giveUpAsAdvised(lake.hub().round());
+
+      pay.assertClean(lake.hub().round());
+      assertThat(pay.filesWith(subject)).isEmpty();
+    }
+  }
+
+  @Test
+  void aCommitThatLostARaceAndWasRetriedHoldsNothingUp() throws Exception {
+    var rows = pay.rows("ed");
+    var append = Twins.appending(pay.table(), rows);
+    TableOperations catalog = ((HasTableOperations) pay.table()).operations();
+    // The catalog writes the commit's file, and then finds that another has won.
+    TableMetadata lost =
+        TableMetadata.buildFrom(catalog.current())
+            .setBranchSnapshot(append.apply(), "main")
+            .build();
+    TableMetadataParser.write(
+        lost, lake.io.newOutputFile(catalog.metadataFileLocation("00002-lost.metadata.json")));
+    pay.append("fay");
+    append.commit();
+    Twins.appending(pay.twin(), rows).commit();
+    lake.fence("ann");
+
+    pay.assertClean(lake.hub().round());
+  }
+
+  private void giveUpAsAdvised(Job.Report report) {
+    assertThat(report.faults()).hasSize(1);
+    var advice =
+        Pattern.compile("property (\\S+) to (\\d+)").matcher(report.faults().get(0).detail());
+    assertThat(advice.find()).as(report.faults().toString()).isTrue();
+    pay.table().updateProperties().set(advice.group(1), advice.group(2)).commit();
   }
 
   @Test

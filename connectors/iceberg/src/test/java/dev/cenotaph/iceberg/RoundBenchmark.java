@@ -56,16 +56,17 @@ class RoundBenchmark {
           Shift shift = new Shift(lake.hub(), workers, progress -> {});
           SealedTable sealed = tables.load(pay.name);
           SealedTable begun =
-              sealed.move(Seal.begin(fences.point(), sealed.names, sealed.columns(), 0));
+              sealed.move(
+                  Seal.begin(fences.point(), fences.point(), sealed.names, sealed.columns(), 0));
           time(
               "finding and rewriting",
               megabytes,
               () -> {
-                new Rewrite(begun, new Finder(fences), shift).run();
+                new Rewrite(begun, new Finder(new RowFences(fences, fences)), shift).run();
                 return true;
               });
           pay.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-          Count count = new Count(fences);
+          Count count = new Count(new RowFences(fences, fences));
           begun.refresh();
           time(
               "counting",

@@ -52,7 +52,7 @@ class S3RoundsTest extends RoundContract {
         table.location().replace("s3a://lake/", "")
             + "/data/cenotaph-"
             + table.uuid()
-            + "/0-ab.parquet";
+            + "/7-ab.parquet";
     server.raw.createMultipartUpload(ask -> ask.bucket("lake").key(key));
     lake.fence("ann");
 

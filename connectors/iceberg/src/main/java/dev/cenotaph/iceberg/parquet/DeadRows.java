@@ -45,7 +45,9 @@ public final class DeadRows {
         Object subject = row.get(0);
         Long generation = row.get(1, Long.class);
         if (subject != null
-            && fences.of(subject.toString(), generation == null ? 1 : generation)
+            && fences.of(
+                    subject.toString(),
+                    generation == null ? OwnerColumns.NO_GENERATION : generation)
                 == Fences.Fate.DEAD) {
           dead.set(position);
         }

@@ -99,9 +99,9 @@ public final class RawFile implements Closeable {
       ColumnReader generations =
           generation == null ? null : ParquetFiles.column(file, group, generation);
       for (long row = 0; row < rows; row++) {
-        long written = 1;
+        long written = OwnerColumns.NO_GENERATION;
         if (generations != null) {
-          written = hasValue(generations) ? number(generations) : 1;
+          written = hasValue(generations) ? number(generations) : written;
           generations.consume();
         }
         if (hasValue(subjects)) {
@@ -110,7 +110,8 @@ public final class RawFile implements Closeable {
                   ? subjects.getBinary().getBytesUnsafe()
                   : Long.toString(number(subjects)).getBytes(US_ASCII);
           if (fences.of(id, 0, id.length, written) != Fences.Fate.LIVE) {
-            found.merge(new Job.Owner(new String(id, UTF_8), written), 1L, Long::sum);
+            long shown = written == OwnerColumns.NO_GENERATION ? 1 : written;
+            found.merge(new Job.Owner(new String(id, UTF_8), shown), 1L, Long::sum);
           }
         }
         subjects.consume();
