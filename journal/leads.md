@@ -7,7 +7,7 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 
 Three testers each gave a few minutes to the new features, and reproduced eight bugs in the local fence, holds and Iceberg. So more are likely, and nobody has tried their fixes.
 They did not try replicas, search, moves, power loss or old disks with borrowed values, nor the shared fence log, the monthly report, TypeScript, or a recovery with a local fence.
-[Several changed tests are weaker](bugs/changed-tests-of-the-write-path.md) than they were. The change to `PostgresFailoverTest` and two Iceberg fixtures came after that review.
+[Several changed tests are weaker](bugs/changed-tests-of-the-write-path.md) than they were. The change to `PostgresFailoverTest` came after that review.
 
 The write path:
 
