@@ -79,7 +79,7 @@ final class OtherStates {
           && !others.wasRetried(state)
           && others.mayNeed(state, files, workers)) {
         throw new Uncovered(
-            "its state %s, which a restore of the catalog or a failed commit left, needs files that are due to be deleted. Put that state back, or give it up by setting the table's property %s to %d"
+            "its state %s, which a restore of the catalog or a failed commit left, needs files that are due to be deleted. Put that state back, or give it up by setting the table's property %s to %s"
                 .formatted(
                     TableFiles.nameOf(state.metadataFileLocation()),
                     ABANDONED,
@@ -96,7 +96,7 @@ final class OtherStates {
     List<String> files = new ArrayList<>(List.of(table.io().path(state.metadataFileLocation())));
     unplaced.remove(files.get(0));
     for (List<String> earlier = before(state); !earlier.isEmpty(); ) {
-      String oldest = Iterables.getLast(earlier);
+      String oldest = earlier.get(earlier.size() - 1);
       boolean goesOn = unplaced.contains(oldest);
       files.addAll(earlier);
       earlier.forEach(unplaced::remove);
