@@ -13,6 +13,12 @@ import java.util.concurrent.Executor;
 public interface Loop extends Executor {
   void schedule(Duration delay, Runnable task);
 
+  /** For an {@link Alarm}. Running the result spares the loop the task, if it can. */
+  default Runnable scheduleRevocably(Duration delay, Runnable task) {
+    schedule(delay, task);
+    return () -> {};
+  }
+
   /**
    * For periodic work: runs the task once, within the period. A loop may choose the moment so that
    * the work of many copies wakes its thread once, and their messages leave together.

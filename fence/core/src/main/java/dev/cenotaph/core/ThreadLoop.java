@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -75,14 +76,30 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void schedule(Duration delay, Runnable task) {
+    scheduleRevocably(delay, task);
+  }
+
+  @Override
+  public Runnable scheduleRevocably(Duration delay, Runnable task) {
     try {
       if (!closed) {
         Object key = new Object();
         timers.put(key, task);
-        alarms.schedule(() -> ring(key), delay.toNanos(), TimeUnit.NANOSECONDS);
+        Future<?> timer = alarms.schedule(() -> ring(key), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> callOff(key, timer);
       }
     } catch (RejectedExecutionException justClosed) {
       // As in execute.
+    }
+    return () -> {};
+  }
+
+  private void callOff(Object key, Future<?> timer) {
+    timers.remove(key);
+    try {
+      timer.cancel(false);
+    } catch (RejectedExecutionException justClosed) {
+      // A network thread is told of this by a task.
     }
   }
 

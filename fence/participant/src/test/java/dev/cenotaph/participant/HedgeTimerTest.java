@@ -39,6 +39,23 @@ class HedgeTimerTest extends Scenario {
     assertThat(first.admitted).hasSize(1);
   }
 
+  @Test
+  void aMemberThatPausesIsSoonPassedByWhereAnswersAreQuick() {
+    authority.holdsReplies = false;
+    for (int i = 0; i < 60; i++) {
+      writeWhileTheLastIsOnItsWay();
+    }
+    for (int member = 0; member < 3; member++) {
+      pass(8);
+      authority.silent[member] = true;
+      Batch batch = new Batch(new Row("ann", 1));
+      node.gate().write(batch);
+      pass(2);
+      assertThat(batch.admitted).hasSize(1);
+      authority.silent[member] = false;
+    }
+  }
+
   private Batch writeWhileTheLastIsOnItsWay() {
     List<Runnable> earlier = List.copyOf(authority.heldReplies);
     authority.heldReplies.clear();

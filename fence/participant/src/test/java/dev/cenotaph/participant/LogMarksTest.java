@@ -132,6 +132,25 @@ class LogMarksTest extends Scenario {
     assertThat(heard).isDone();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2"})
+  void andForOnlyAMomentWhereSyncsHaveBeenQuick(int member) {
+    authority.tellsOfSyncs = true;
+    for (int offset = 1; offset < 100; offset++) {
+      assertThat(heardWithin(offset, 8)).isTrue();
+    }
+    authority.syncedOnlyTo.put(member, 0L);
+
+    assertThat(heardWithin(100, 3)).isTrue();
+  }
+
+  private boolean heardWithin(long offset, long millis) {
+    node.logMarks().committed(LogMark.newBuilder().setOffset(offset).build(), false);
+    CompletableFuture<Void> heard = node.logMarks().commitsHeard();
+    pass(millis);
+    return heard.isDone();
+  }
+
   @Test
   void marksAreGatheredFromAMajorityAndThenFromEachMemberThatReturns() {
     LogMark mark = LogMark.newBuilder().setOffset(6).build();

@@ -267,10 +267,12 @@ public final class Barrier {
 
   private void sendIfDue() {
     regroup();
-    boolean isHedge = !timer.wanted();
-    if (incarnation == null || (isHedge && !(passed < sent && router.canHedge(sent)))) {
+    boolean mayHedge = passed < sent && router.canHedge(sent);
+    if (incarnation == null || !(timer.wanted() || mayHedge)) {
+      timer.rest();
       return;
     }
+    boolean isHedge = mayHedge && (!timer.wanted() || router.hedgeAt() - timer.dueAt() < 0);
     long dueAt = isHedge ? router.hedgeAt() : timer.dueAt();
     if (dueAt - loop.nanos() <= 0) {
       send(incarnation, isHedge);
@@ -419,6 +421,10 @@ public final class Barrier {
       listener.advanced();
     }
     marks.settle();
+    if (passed > before) {
+      // This takes back the round's hedge.
+      sendIfDue();
+    }
   }
 
   private void receiveRelayed(BarrierReply reply) {

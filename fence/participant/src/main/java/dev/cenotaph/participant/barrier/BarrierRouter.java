@@ -21,14 +21,11 @@ final class BarrierRouter {
   private static final long HEARTBEAT_NANOS = Lease.RENEWAL.toNanos();
   private static final long RESTING_HEARTBEAT_NANOS = Duration.ofMillis(1900).toNanos();
 
-  /** A round that went only to a majority is hedged if it has not passed in this time. */
-  private static final long HEDGE_NANOS = Duration.ofMillis(10).toNanos();
-
   private final Loop loop;
   private final AuthorityLink link;
   private final MemberRoute members;
   private final @Nullable RelayRoute relay;
-  private final HedgeTimer hedgeTimer = new HedgeTimer(HEDGE_NANOS);
+  private final HedgeTimer hedgeTimer = new HedgeTimer();
   private boolean nextGoesToAll = true;
   private boolean lastWasRelayed;
   private long sentAt;
@@ -66,7 +63,7 @@ final class BarrierRouter {
 
   /** When to hedge the latest round, if it has still not passed. */
   long hedgeAt() {
-    return sentAt + (lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS);
+    return sentAt + (lastWasRelayed ? RelayRoute.PATIENCE_NANOS : hedgeTimer.patienceNanos());
   }
 
   void send(BarrierRequest request, boolean isHedge, boolean leased) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.barrier;
 
+import dev.cenotaph.core.Patience;
 import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
@@ -42,12 +43,18 @@ public final class CommitNews {
 
   private final Map<Integer, Synced> byMember = new HashMap<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Patience patience;
   private volatile @Nullable LogMark newest;
   private volatile boolean owed;
   private volatile boolean keepWritten;
 
   /** The last round in which a member had yet to sync, and would not say when it had. */
   private long askAfterRound = -1;
+
+  /** {@code patience} is told how long each mark took to be heard. */
+  CommitNews(Patience patience) {
+    this.patience = patience;
+  }
 
   /**
    * Any thread may call.
@@ -129,15 +136,20 @@ public final class CommitNews {
   }
 
   /** Runs the steps whose round has passed, and whose commits most of these members have synced. */
-  void release(long passed, int members) {
+  void release(long passed, int members, long nowNanos) {
     while (!waiting.isEmpty() && waiting.element().round <= passed && isSynced(members)) {
+      patience.answeredAfter(nowNanos - waiting.element().sinceNanos);
       waiting.remove().then().run();
     }
   }
 
   private boolean isSynced(int members) {
     Waiting oldest = waiting.element();
-    return byMember.values().stream().filter(one -> one.covers(oldest)).count() > members / 2;
+    int synced = 0;
+    for (Synced one : byMember.values()) {
+      synced += one.covers(oldest) ? 1 : 0;
+    }
+    return synced > members / 2;
   }
 
   void releaseAll() {

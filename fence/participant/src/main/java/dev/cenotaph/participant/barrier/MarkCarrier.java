@@ -1,6 +1,8 @@
 package dev.cenotaph.participant.barrier;
 
+import dev.cenotaph.core.Alarm;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Patience;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -20,7 +22,7 @@ public final class MarkCarrier {
 
   private static final long LATEST_ASKING_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** After this, a member that is slower to answer may have the quicker disk. */
+  /** By then every member is asked, however long syncs usually take. */
   private static final Duration SLOW_SYNC = Duration.ofMillis(40);
 
   /** By then the writes that wait for the members' disks are failing. */
@@ -29,14 +31,20 @@ public final class MarkCarrier {
   private final Loop loop;
   private final Barrier barrier;
   private final HeldLease lease;
-  private final CommitNews commits = new CommitNews();
+  private final Patience patience = new Patience(SLOW_SYNC);
+  private final CommitNews commits = new CommitNews(patience);
+  private final Alarm asking;
   private final MembersMarks marks = new MembersMarks();
   private volatile boolean syncStalled;
+
+  /** Whether the last round went to every member, because a sync was late. */
+  private boolean hedged;
 
   MarkCarrier(Loop loop, Barrier barrier, HeldLease lease) {
     this.loop = loop;
     this.barrier = barrier;
     this.lease = lease;
+    asking = new Alarm(loop, barrier::request);
   }
 
   /** Any thread may call. */
@@ -103,7 +111,10 @@ public final class MarkCarrier {
     if (asksAll || barrier.passed() == 0) {
       marks.askIn(request, loop.nanos());
     }
-    return asksAll || waitedForSync().compareTo(SLOW_SYNC) >= 0;
+    // A member that is slower to answer may have the quicker disk.
+    hedged = waitedForSync().toNanos() >= patience.nanos();
+    asking.clear();
+    return asksAll || hedged;
   }
 
   void heard(int member, BarrierReply reply) {
@@ -113,23 +124,27 @@ public final class MarkCarrier {
 
   void heard(int member, SyncedMark notice) {
     commits.heard(member, notice);
-    commits.release(barrier.passed(), barrier.members());
+    settle();
   }
 
   /** A member answers without waiting for its disk. A notice or a later round tells of the sync. */
   void settle() {
-    commits.release(barrier.passed(), barrier.members());
-    if (barrier.nextRound() == barrier.passed() + 1) {
-      commits.awaitingSync(barrier.passed(), loop.nanos()).ifPresent(this::askAgain);
-    }
+    commits.release(barrier.passed(), barrier.members(), loop.nanos());
+    commits
+        .awaitingSync(barrier.passed(), loop.nanos())
+        .ifPresentOrElse(this::askAgain, asking::clear);
   }
 
   private void askAgain(Duration waited) {
+    if (barrier.nextRound() > barrier.passed() + 1) {
+      return;
+    }
     long pause = Math.max(SOONEST_ASKING_NANOS, waited.toNanos() / 2);
     if (commits.awaitsNotices(barrier.passed())) {
-      pause = Math.max(pause, SLOW_SYNC.minus(waited).toNanos());
+      long untilLate = (hedged ? SLOW_SYNC.toNanos() : patience.nanos()) - waited.toNanos();
+      pause = hedged ? Math.max(pause, untilLate) : untilLate;
     }
-    barrier.requestAt(loop.nanos() + Math.min(pause, LATEST_ASKING_NANOS));
+    asking.ringBy(loop.nanos() + Math.min(pause, LATEST_ASKING_NANOS));
   }
 
   private void spareCommitsAnOutage() {

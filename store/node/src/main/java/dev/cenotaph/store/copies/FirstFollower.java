@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * decides only when frames leave, and never who counts. Guarded by the {@link Leader}'s lock.
  */
 final class FirstFollower {
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(2).toNanos();
   private static final long FAVOUR_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SMOOTHING = 16;
 
@@ -53,10 +53,14 @@ final class FirstFollower {
     node = follower;
   }
 
+  /** How long the first follower has to answer a frame, before the others are sent it too. */
+  long patienceNanos() {
+    return Math.max(LEAST_PATIENCE_NANOS, 2 * usualNanos);
+  }
+
   /** Whether a follower's frames may gather, because another is first and is not late. */
   boolean coversFor(String follower, long nowNanos) {
-    boolean late =
-        timing && nowNanos - timedSinceNanos > Math.max(LEAST_PATIENCE_NANOS, 2 * usualNanos);
+    boolean late = timing && nowNanos - timedSinceNanos > patienceNanos();
     return node != null && !node.equals(follower) && !late;
   }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.store.copies;
 
 import com.google.common.collect.Maps;
+import dev.cenotaph.core.Alarm;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -42,6 +43,7 @@ final class Leader {
   private final FirstFollower first = new FirstFollower();
   private final ReadRounds reads = new ReadRounds(first);
 
+  private final Alarm firstIsLate;
   private CommitRule rule;
   private boolean proposalSent;
   private boolean active;
@@ -58,6 +60,7 @@ final class Leader {
     this.peers = peers;
     this.log = log;
     clock = loops.control();
+    firstIsLate = new Alarm(clock, this::sendGathered);
     opening = log.durableOffset();
     replicated = opening;
     rule = new CommitRule(List.of(), null);
@@ -95,6 +98,9 @@ final class Leader {
               each.feed().offer(frame, hasSideFiles, sideBytes, first.coversFor(node, now)));
       passReads();
       reached = count();
+      if (reached < frame.last()) {
+        firstIsLate.ringBy(now + first.patienceNanos());
+      }
     }
     writer.replicated(reached);
   }
@@ -126,6 +132,11 @@ final class Leader {
       if (reached > before) {
         first.answered(from.getNode(), reached, clock.nanos());
         follower.feed().sendGathered();
+        if (reached < source.recent().end()) {
+          firstIsLate.set(clock.nanos() + first.patienceNanos());
+        } else {
+          firstIsLate.clear();
+        }
       }
     }
     writer.replicated(reached);
@@ -351,6 +362,10 @@ final class Leader {
   /** Feeds a successor first for a while, since it can take over only with the best log. */
   synchronized void favour(String node) {
     first.favour(node, clock.nanos());
+    sendGathered();
+  }
+
+  private synchronized void sendGathered() {
     followers.values().forEach(each -> each.feed().sendGathered());
   }
 
@@ -369,6 +384,7 @@ final class Leader {
   long resign() {
     synchronized (this) {
       resigned = true;
+      firstIsLate.clear();
       followers.values().forEach(each -> each.feed().stop());
       reads.fail();
     }
