@@ -41,11 +41,6 @@ public interface AuthorityLink {
    */
   default void follow(MemberList heard) {}
 
-  /** Whether the node has a relay. Barriers reach that as member number {@link #members}. */
-  default boolean hasRelay() {
-    return false;
-  }
-
   /** Sets where barrier replies and notices go, with their member. Called before any barrier. */
   void listen(ObjIntConsumer<BarrierReply> listener);
 

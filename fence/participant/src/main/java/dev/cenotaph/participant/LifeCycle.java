@@ -408,9 +408,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         LOG.error("{} is {}, and refuses every request", name(), now);
       }
     }
-    if (inGoodStanding()) {
-      parts.relay.release();
-    }
+
     work.beforeAdmitting(condition == Condition.SERVING);
     parts.gate.release();
     if (parts.mirror != null && parts.ownership.taken()) {
@@ -466,7 +464,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (!ticking) {
       stopResting();
     }
-    return parts.gate.roundStarting() + parts.relay.roundStarting();
+    return parts.gate.roundStarting();
   }
 
   @Override

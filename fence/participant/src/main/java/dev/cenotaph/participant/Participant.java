@@ -2,8 +2,6 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.participant.gate.ReplayEvents;
 import dev.cenotaph.participant.maintenance.Maintenance;
-import dev.cenotaph.protocol.v1.BarrierReply;
-import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -166,14 +164,6 @@ public final class Participant implements FenceSource {
     return CompletableFuture.supplyAsync(
             () -> replayEvents.of(leftOut, parts.loop.epochMillis()), parts.loop)
         .thenCompose(this::audit);
-  }
-
-  /**
-   * Answers another node's barrier on the gate's loop. The request may be dropped unanswered. Any
-   * thread may call.
-   */
-  public void relay(BarrierRequest request, Consumer<BarrierReply> answer) {
-    parts.loop.execute(() -> parts.relay.ask(request, answer));
   }
 
   /** Says that the store has rolled forward. Until then only {@link Gate#replay} passes. */

@@ -12,7 +12,6 @@ import dev.cenotaph.participant.barrier.DivergenceWatch;
 import dev.cenotaph.participant.barrier.FenceFollower;
 import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.HeldLease;
-import dev.cenotaph.participant.barrier.Relay;
 import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.Worker;
@@ -46,7 +45,7 @@ final class Wiring {
   final ShardView shard;
   final OrderMemory orders;
   final BooleanSupplier crowded;
-  final Relay relay;
+
   final Witness witness;
   final Witness.Seat seat;
   final DivergenceWatch divergence;
@@ -89,7 +88,7 @@ final class Wiring {
     shard = new ShardView(identity, env, this);
     orders = ofNode == null ? new OrderMemory(loop, identity, env) : ofNode.orders();
     crowded = ofNode == null ? () -> false : ofNode.crowded();
-    relay = new Relay(barrier, fences, env.metrics());
+
     MirroredEngine mirrored = storage.engine().asMirrored().orElse(null);
     if (mirrored != null) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -28,7 +27,6 @@ import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
-import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -48,7 +46,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.ObjIntConsumer;
-import java.util.function.UnaryOperator;
 
 /** Three authority members whose every move a test dictates. */
 final class ScriptedAuthority implements AuthorityLink {
@@ -82,10 +79,7 @@ final class ScriptedAuthority implements AuthorityLink {
 
   boolean holdsReplies;
   boolean auditDown;
-  boolean hasRelay;
-  boolean relaySilent;
-  UnaryOperator<BarrierReply> relayAlters = reply -> reply;
-  final Endorser[] endorsers = {new Endorser(), new Endorser(), new Endorser()};
+
   int barriersToMembers;
   long fencesSent;
   LogMark committed;
@@ -162,21 +156,13 @@ final class ScriptedAuthority implements AuthorityLink {
   }
 
   @Override
-  public boolean hasRelay() {
-    return hasRelay;
-  }
-
-  @Override
   public void listen(ObjIntConsumer<BarrierReply> newListener) {
     listener = newListener;
   }
 
   @Override
   public void barrier(int member, BarrierRequest request) {
-    if (member == members()) {
-      relay(request);
-      return;
-    }
+
     barriersToMembers++;
     committed = request.getCommitted();
     reported = request.getPosition() - request.getLease().getUninstalled();
@@ -199,11 +185,10 @@ final class ScriptedAuthority implements AuthorityLink {
         answer
             .setRound(request.getRound())
             .setStanding(standing(request.getFrom()))
-            .setRoster(incarnation)
+            
             .setApplied(applied[member])
             .setDirectives(directives)
             .setShard(shard)
-            .setRelayKey(endorsers[member].keyOf(request.getFrom().getNode()))
             .addAllFences(log.read(request.getPosition() + 1, through))
             .setThrough(log.headAt(through))
             .build();
@@ -292,26 +277,6 @@ final class ScriptedAuthority implements AuthorityLink {
     audited.addAll(batch.getRefusalsList());
     auditedBatches.add(batch);
     return completedFuture(RecordReply.getDefaultInstance());
-  }
-
-  private void relay(BarrierRequest request) {
-    BarrierReply.Builder reply =
-        BarrierReply.newBuilder()
-            .setRound(request.getRound())
-            .addAllFences(log.read(request.getPosition() + 1, log.position()));
-    Rider rider =
-        Rider.newBuilder()
-            .setNode(request.getFrom().getNode())
-            .setNonce(request.getNonce())
-            .build();
-    for (int member = 0; member < 2; member++) {
-      var endorsement = endorsers[member].endorse(rider, log.head(), incarnation).toBuilder();
-      Optional.ofNullable(syncedOnlyTo.get(member)).ifPresent(endorsement::setSyncedOnlyTo);
-      reply.addEndorsements(endorsement.setMember(member));
-    }
-    if (!relaySilent) {
-      listener.accept(relayAlters.apply(reply.build()), members());
-    }
   }
 
   private Standing standing(Incarnation from) {

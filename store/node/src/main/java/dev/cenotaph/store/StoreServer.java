@@ -2,7 +2,6 @@ package dev.cenotaph.store;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
@@ -11,7 +10,6 @@ import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.rpc.FenceCopyService;
-import dev.cenotaph.participant.rpc.RelayService;
 import dev.cenotaph.participant.rpc.SpoolService;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.store.actions.ActionAudit;
@@ -98,7 +96,7 @@ public final class StoreServer {
                         .flatMap(ShardCopy::newestBackup)
                         .ifPresent(reply::setBackup);
                   }));
-      services.add(new RelayService(() -> Iterables.getFirst(participants.get(), null)));
+
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =

@@ -51,19 +51,8 @@ public final class Cluster {
     authorities.hosts().forEach(Host::start);
     shard = replicated ? new SimShard(world, authorities, LEDGER, 0) : null;
     specs.forEach(this::add);
-    if (world.chance(0.5)) {
-      stores.forEach(this::drawRelay);
-    }
-    stores.forEach(Host::start);
-  }
 
-  /** Any other node will do, so relays come in chains and rings too. */
-  private void drawRelay(StoreHost node) {
-    StoreHost relay = world.pick(stores);
-    if (relay != node) {
-      world.note("cluster: node has a relay", node, relay);
-      node.setRelay(relay);
-    }
+    stores.forEach(Host::start);
   }
 
   public Authorities authorities() {

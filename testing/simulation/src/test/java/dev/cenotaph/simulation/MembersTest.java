@@ -179,9 +179,6 @@ class MembersTest {
     first.get(1).program().holdBackApplyingAfter(commands, Duration.ofSeconds(30));
     world.network().heal();
     world.network().separate(sleeper.name(), first.get(2).name(), FOR_GOOD);
-    run.cluster()
-        .stores()
-        .forEach(relay -> world.network().separate(sleeper.name(), relay.name(), FOR_GOOD));
 
     assertNothingIsServed();
   }

@@ -37,7 +37,6 @@ class SimulationTest {
         "state: primary restores its newest backup",
         "state: primary stays out",
         "state: refusal spooled",
-        "state: relay answers with fences",
         "state: replay refuses records",
         "state: replica has diverged",
         "state: replica seeds itself",

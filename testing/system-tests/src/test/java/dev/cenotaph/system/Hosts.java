@@ -35,8 +35,6 @@ final class Hosts implements AutoCloseable {
 
   private final Set<Integer> installed = new HashSet<>();
 
-  private String relay;
-
   Hosts(Path root) throws IOException {
     this.root = root;
   }
@@ -56,11 +54,6 @@ final class Hosts implements AutoCloseable {
 
   Layout layout(int host) throws IOException {
     return Layout.open(home(host));
-  }
-
-  /** Has every host name this relay at the next {@link #init}. */
-  void relayThrough(String node) {
-    relay = node;
   }
 
   /** Runs init for key-value stores, the first on host 0, the second on host 1, and so on. */
@@ -99,7 +92,7 @@ final class Hosts implements AutoCloseable {
                   basePort,
                   "dir",
                   home(i).toString())));
-      hosts.get(i).put("relay", relay);
+
       hosts.get(i).put("zone", zoned ? "zone-" + i : null);
     }
     return hosts;

@@ -99,7 +99,6 @@ public final class AuthorityEdits {
                 : keys().ca().certify(node.name(), host.address(), keys().trustedPem()),
             null,
             member.webhooks(),
-            null,
             member.sealKey(),
             member.archive(),
             null);
@@ -237,7 +236,7 @@ public final class AuthorityEdits {
 
   private Host describe(Site site, ClusterMap map) throws IOException {
     // This checks the address before it becomes part of a path.
-    Host asked = new Host(site.host, null, null, null, site.basePort, site.dir, null, null, null);
+    Host asked = new Host(site.host, null, null, null, site.basePort, site.dir, null, null);
     Path bundle = bundleOf(site.host);
     if (!Layout.isBundle(bundle)) {
       return asked;
@@ -250,7 +249,7 @@ public final class AuthorityEdits {
         home);
     Optional<NodeSpec> neighbour = nodesOn(site.host, map).findFirst();
     String bind = neighbour.isEmpty() ? null : configOf(neighbour.get().name()).bind();
-    return new Host(site.host, null, null, bind, site.basePort, home, null, null, null);
+    return new Host(site.host, null, null, bind, site.basePort, home, null, null);
   }
 
   private static Stream<NodeSpec> nodesOn(String host, ClusterMap map) {

@@ -44,7 +44,7 @@ public final class Deployment {
 
   private final Path dir;
   private final Placement placement;
-  private final Relays relays;
+
   private final ClusterMap before;
   private final ClusterMap map;
   private final ClusterFile.Tokens tokens;
@@ -98,7 +98,7 @@ public final class Deployment {
             ? new ClusterMap(ClusterIds.create(System.currentTimeMillis()), List.of(), List.of())
             : LeftOutStores.in(dir).addedTo(edit.apply(earlier.map()));
     placement = TopologyFile.read(topologyFile, file -> file.placement(before));
-    relays = new Relays(placement.topology(), placement.hosts());
+
     map = placement.after(before, GivenPorts.in(dir));
     checkLeases();
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
@@ -331,7 +331,6 @@ public final class Deployment {
         keys.ca().certify(node.identity(), host.address(), keys.trustedPem()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
-        node.store() == null || node.hub() ? null : relays.of(host, node.name()),
         node.store() == null ? keys.sealKey() : null,
         node.store() == null ? ArchiveFile.read(dir) : null,
         node.store() == null ? null : host.zone());

@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param dir where its bundle will be, and its nodes' data with it
  * @param logDir where its stores keep their logs and audit spools, if not under {@code dir}
  * @param backupDir likewise for their backups
- * @param relay the store node, here or elsewhere, through which its store nodes send barriers
  */
+// Up to 0.5.0 a host could name a node that merged its barriers.
+@JsonIgnoreProperties("relay")
 record Host(
     String address,
     @Nullable List<String> nodes,
@@ -31,8 +33,7 @@ record Host(
     @Nullable Integer basePort,
     @Nullable String dir,
     @Nullable String logDir,
-    @Nullable String backupDir,
-    @Nullable String relay) {
+    @Nullable String backupDir) {
   private static final String DEFAULT_DIR = "/var/lib/cenotaph";
 
   Host {
@@ -73,7 +74,7 @@ record Host(
   }
 
   Host running(List<String> chosen) {
-    return new Host(address, chosen, zone, bind, basePort, dir, logDir, backupDir, relay);
+    return new Host(address, chosen, zone, bind, basePort, dir, logDir, backupDir);
   }
 
   /** A host with no zone is a zone by itself. */

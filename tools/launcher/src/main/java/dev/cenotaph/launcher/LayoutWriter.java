@@ -82,7 +82,6 @@ final class LayoutWriter {
               null,
               node.store() == null ? null : createStoreFolders(folder),
               node.store() == null ? webhooks : List.of(),
-              null,
               node.store() == null ? sealKey : null,
               node.store() == null ? ArchiveFile.read(dir) : null,
               null));

@@ -256,8 +256,6 @@ class DeploymentTest {
         "\"ledger\"] | \"ledger-0\"] | ledger-1 must be on exactly one host",
         "\"authority-1\"] | \"authority-1\", \"ledger-0\"] | ledger-0 must be on exactly one host",
         "\"authority-1\"] | \"authority-1\", \"leger\"] | no node or store",
-        "\"authority-1\"] | \"authority-1\"], \"relay\": \"authority-0\" | is no node of a built-in store",
-        "\"authority-1\"] | \"authority-1\"], \"relay\": \"ledger-0\" | its own host must name it",
         "192.0.2.1 | a.example | two hosts",
         "192.0.2.1 | ../up | a DNS name or an IP address",
         "192.0.2.1 | b.example:80 | with no port",
@@ -288,13 +286,16 @@ class DeploymentTest {
         .hasHours(2);
   }
 
-  @ParameterizedTest
-  @CsvSource({"64,", "65, ledger-0"})
-  void inALargeClusterAHostsFirstStoreNodeIsItsRelay(int shards, String relay) throws IOException {
-    init(TOPOLOGY.replace("\"ledger\": 2", "\"ledger\": " + shards), false);
-    assertThat(config("a.example", "ledger-1").relay()).isEqualTo(relay);
-    assertThat(config("a.example", "ledger-0").relay()).isNull();
-    assertThat(config("a.example", "authority-0").relay()).isNull();
+  @Test
+  void theRelaysThatEarlierReleasesNamedAreIgnored() throws IOException {
+    init(TOPOLOGY.replace("\"authority-1\"]", "\"authority-1\"], \"relay\": \"ledger-0\""), false);
+    NodeConfig config = config("a.example", "ledger-1");
+    ObjectNode written = Json.MAPPER.valueToTree(config);
+    assertThat(written.has("relay")).isFalse();
+
+    byte[] old = Json.MAPPER.writeValueAsBytes(written.put("relay", "ledger-0"));
+
+    assertThat(Json.parse(old, NodeConfig.class)).isEqualTo(config);
   }
 
   @Test

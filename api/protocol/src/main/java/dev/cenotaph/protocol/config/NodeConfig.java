@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.net.InetAddresses;
 import dev.cenotaph.protocol.Formats;
@@ -20,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param tls null only on loopback
  * @param folders null on an authority node, which keeps everything in its data folder
  * @param webhooks the only addresses outside the cluster that an authority node calls
- * @param relay the store node through which this one sends its barriers, if any
  * @param sealKey on an authority node, the key of its seals. Only a cluster that 0.2.0 or earlier
  *     created lacks it, until its upgrade.
  * @param archive where an authority node copies its state, if anywhere
  * @param zone the zone of a store node's host, if the topology gives one
  */
+// Up to 0.5.0 a node could send its barriers through another.
+@JsonIgnoreProperties("relay")
 public record NodeConfig(
     int format,
     String name,
@@ -36,7 +38,6 @@ public record NodeConfig(
     @Nullable Tls tls,
     @Nullable Folders folders,
     List<Webhook> webhooks,
-    @Nullable String relay,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sealKey,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveSettings archive,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
@@ -55,9 +56,7 @@ public record NodeConfig(
     checkArgument(
         webhooks.stream().map(Webhook::name).distinct().count() == webhooks.size(),
         "two webhooks have one name");
-    checkArgument(
-        relay == null || (!relay.equals(name) && cluster.node(relay).store() != null),
-        "a relay must be another node, of a store");
+
     checkArgument(sealKey == null || !sealKey.isEmpty(), "a seal key cannot be empty");
   }
 
@@ -70,7 +69,7 @@ public record NodeConfig(
       List<Grant> grants,
       @Nullable Tls tls,
       @Nullable Folders folders) {
-    this(format, name, cluster, bind, token, grants, tls, folders, List.of(), null);
+    this(format, name, cluster, bind, token, grants, tls, folders, List.of());
   }
 
   /** With no seal key, as a store node has. */
@@ -83,11 +82,8 @@ public record NodeConfig(
       List<Grant> grants,
       @Nullable Tls tls,
       @Nullable Folders folders,
-      List<Webhook> webhooks,
-      @Nullable String relay) {
-    this(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null, null,
-        null);
+      List<Webhook> webhooks) {
+    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, null, null, null);
   }
 
   /** With no archive or zone. */
@@ -101,17 +97,13 @@ public record NodeConfig(
       @Nullable Tls tls,
       @Nullable Folders folders,
       List<Webhook> webhooks,
-      @Nullable String relay,
       @Nullable String sealKey) {
-    this(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, null,
-        null);
+    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, sealKey, null, null);
   }
 
   public NodeConfig withSealKey(String key) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key, archive,
-        zone);
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, key, archive, zone);
   }
 
   public NodeConfig withNodes(List<NodeSpec> nodes, List<Grant> accepted) {
@@ -125,7 +117,6 @@ public record NodeConfig(
         tls,
         folders,
         webhooks,
-        relay,
         sealKey,
         archive,
         zone);
@@ -133,14 +124,12 @@ public record NodeConfig(
 
   public NodeConfig withWebhooks(List<Webhook> others) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey, archive,
-        zone);
+        format, name, cluster, bind, token, grants, tls, folders, others, sealKey, archive, zone);
   }
 
   public NodeConfig withArchive(@Nullable ArchiveSettings other) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, other,
-        zone);
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, sealKey, other, zone);
   }
 
   /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */

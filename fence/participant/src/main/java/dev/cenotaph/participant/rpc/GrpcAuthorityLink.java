@@ -58,16 +58,15 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   private final ClusterMap cluster;
   private final Function<NodeSpec, Member> connect;
-  private final @Nullable Member relay;
+
   private final String self;
   private final boolean secondAgent;
   private final NodeAddress address;
   private final @Nullable SharedBarriers shared;
 
-  /** The authority's members in the order of their list, and then the relay. */
+  /** The authority's members in the order of their list. */
   private volatile List<Member> members = List.of();
 
-  private volatile int authorityNodes;
   private volatile long membersVersion;
   private boolean closed;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
@@ -92,7 +91,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     cluster = config.cluster();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
     connect = node -> new Member(node, dial.apply(node), meters);
-    relay = config.relay() == null ? null : connect.apply(cluster.node(config.relay()));
+
     renumber(Membership.configured(cluster));
   }
 
@@ -112,7 +111,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public int members() {
-    return authorityNodes;
+    return members.size();
   }
 
   @Override
@@ -134,28 +133,19 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
       return;
     }
     Map<String, Member> spare =
-        new HashMap<>(
-            Maps.uniqueIndex(members.subList(0, authorityNodes), member -> member.spec.name()));
+        new HashMap<>(Maps.uniqueIndex(members, member -> member.spec.name()));
     List<Member> next = new ArrayList<>();
     for (String name : now.names()) {
       Member kept = spare.remove(name);
       next.add(kept == null ? connect.apply(now.locate(name, cluster)) : kept);
     }
-    authorityNodes = next.size();
-    if (relay != null) {
-      next.add(relay);
-    }
+
     for (int i = 0; i < next.size(); i++) {
       next.get(i).number = i;
     }
     members = List.copyOf(next);
     membersVersion = now.version();
     spare.values().forEach(Member::close);
-  }
-
-  @Override
-  public boolean hasRelay() {
-    return relay != null;
   }
 
   @Override
@@ -251,7 +241,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     }
 
     void send(BarrierRequest request) {
-      if (seat == null && shared != null && shared.areWanted() && spec.store() == null) {
+      if (seat == null && shared != null && shared.areWanted()) {
         join(shared);
       }
 
@@ -271,7 +261,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     }
 
     private void receive(BarrierReply reply) {
-      if (reply.hasTokens() && spec.store() == null) {
+      if (reply.hasTokens()) {
         learn(reply.getTokens());
       }
       listener.accept(reply, number);

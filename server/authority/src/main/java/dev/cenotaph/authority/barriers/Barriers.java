@@ -8,17 +8,14 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.authority.witness.RollbackCheck;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.CopyReply;
 import dev.cenotaph.protocol.v1.CopyRound;
 import dev.cenotaph.protocol.v1.Directives;
-import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.MemberList;
-import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SyncedMark;
@@ -55,7 +52,7 @@ public final class Barriers {
   private final Runnable reported;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final Presence presence;
-  private final Endorser endorser = new Endorser();
+
   private final CommitMemory commits = new CommitMemory();
   private long announced;
   private ShardBook announcedShards = ShardBook.EMPTY;
@@ -185,7 +182,7 @@ public final class Barriers {
   /** Empty if this node must stay silent. */
   public Optional<BarrierReply> answer(BarrierRequest request) {
     checkRange(request);
-    checkArgument(request.getRidersCount() <= Endorser.MAX_RIDERS, "A barrier has too many riders");
+
     if (!replica.group().caughtUp()) {
       return Optional.empty();
     }
@@ -320,27 +317,8 @@ public final class Barriers {
     if (members.getVersion() > request.getMembersVersion()) {
       reply.setMembers(members);
     }
-    if (view.roster() > request.getRoster()) {
-      reply.addAllStoresInService(view.storesInService());
-    }
-    if (!request.getNonce().isEmpty()) {
-      reply.setRelayKey(endorser.keyOf(request.getFrom().getNode()));
-    }
-    if (view.controls().holds().rollback().isEmpty()) {
-      for (Rider rider : request.getRidersList()) {
-        Endorsement.Builder endorsement =
-            endorser.endorse(rider, view.head(), view.roster()).toBuilder();
-        if (rider.hasCommitted() && view.standing(rider.getFrom()) == Standing.CURRENT) {
-          commits.note(rider.getFrom(), rider.getCommitted());
-          commits
-              .syncedOnlyTo(rider.getFrom(), rider.getCommitted())
-              .ifPresent(endorsement::setSyncedOnlyTo);
-        }
-        reply.addEndorsements(endorsement);
-      }
-    }
+
     return reply
-        .setRoster(view.roster())
         .setApplied(view.position())
         .addAllFences(fences)
         .setThrough(fences.isEmpty() ? view.head() : view.headAt(after + fences.size()));

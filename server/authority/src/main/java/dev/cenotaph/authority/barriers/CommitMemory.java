@@ -47,7 +47,7 @@ final class CommitMemory {
     copies.compute(
         CopyId.of(from),
         (copy, old) -> {
-          // A relayed barrier can come after a later one.
+          // A barrier can come after a later one, as on a new stream.
           LogMark known = ofEpoch(old, told);
           LogMark joined = Marks.joined(known, told);
           boolean reachesFurther = Marks.reach(joined) > Marks.reach(known);

@@ -2,7 +2,6 @@ package dev.cenotaph.authority.state;
 
 import static java.util.stream.Collectors.toCollection;
 
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.fences.Act;
 import dev.cenotaph.authority.fences.Catalog;
@@ -12,7 +11,6 @@ import dev.cenotaph.authority.placement.StoreRoster;
 import dev.cenotaph.authority.progress.Backlogs;
 import dev.cenotaph.authority.progress.Completion;
 import dev.cenotaph.authority.progress.ErasureHistories;
-import dev.cenotaph.authority.progress.NodeState;
 import dev.cenotaph.authority.progress.RecoveryEpoch;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
@@ -49,7 +47,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -70,7 +67,6 @@ public final class View {
   private final ShardBook shards;
   private final Map<String, Long> guarded;
   private final LongConsumer watcher;
-  private final Supplier<Long> roster = Suppliers.memoize(this::countRoster);
 
   View(
       long revision,
@@ -265,25 +261,8 @@ public final class View {
         : Standing.CURRENT;
   }
 
-  /** Rises whenever any node's {@link #standing} may change, and when a token is revoked. */
-  public long roster() {
-    return roster.get();
-  }
-
   public List<String> storesInService() {
     return completion.registry().active().map(Registration::getStore).toList();
-  }
-
-  /** After a recovery the count starts far above any that the lost state could have reached. */
-  private long countRoster() {
-    return epoch.number()
-        + controls.members().version()
-        + completion.nodes().stream().mapToLong(NodeState::incarnation).sum()
-        + controls.saved().getTokenList().getTokensList().stream()
-            .filter(token -> token.getRevokedIn() != 0)
-            .count()
-        + completion.registry().stores().size()
-        + completion.registry().stores().stream().filter(Registration::hasRetired).count();
   }
 
   /** The copies, in every store, of the shards that own any of these fences' subjects. */

@@ -15,14 +15,14 @@ import org.junit.jupiter.api.Test;
 /** How a revocation reaches a store node that hears no token list. */
 class RevocationsTest extends AuthorityFixture {
   @Test
-  void aRevocationEndsEveryRelaysWordAndComesWithTheNextBarrier() {
-    long roster = barrier(0).getRoster();
+  void aRevocationComesWithTheNextBarrier() {
+
     Token app = Grant.of("app", Role.WRITER, "secret").toMessage();
     TokenChange.Builder change = TokenChange.newBuilder().setToken(app).addConfigured(app);
     settled(authority.controls().change(Control.newBuilder().setRevokeToken(change), "ann"));
 
     BarrierReply reply = barrier(0);
-    assertThat(reply.getRoster()).isGreaterThan(roster);
+
     assertThat(reply.getTokens().getTokensList())
         .singleElement()
         .matches(token -> token.getSha256().equals(app.getSha256()) && token.getRevokedIn() > 0);

@@ -11,7 +11,6 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
-import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.SyncedMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,13 +30,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CommitMemoryTest extends AuthorityFixture {
   @Test
-  void theNextIncarnationHearsOfTheFurthestCommitWhetherRelayedOrNot() {
-    Incarnation relay = incarnation("ledger-1", start("ledger-1", 1, 0).getIncarnation());
+  void theNextIncarnationHearsOfTheFurthestCommit() {
     Incarnation first = incarnation("ledger-0", start("ledger-0", 1, 0).getIncarnation());
     ask(from(first).setCommitted(at(5)));
-    ask(
-        from(relay)
-            .addRiders(Rider.newBuilder().setNode("ledger-0").setFrom(first).setCommitted(at(7))));
+    ask(from(first).setCommitted(at(7)));
     ask(from(first).setCommitted(at(6)));
 
     Incarnation next =
@@ -163,10 +159,10 @@ class CommitMemoryTest extends AuthorityFixture {
   }
 
   @Test
-  void aMemberSaysWhatItHasYetToSyncWhetherRelayedOrNot(@TempDir Path dir) throws IOException {
-    Incarnation relay = incarnation("ledger-1", start("ledger-1", 1, 0).getIncarnation());
+  void aMemberSaysWhatItHasYetToSyncAloneOrInANodesRound(@TempDir Path dir) throws IOException {
     Incarnation copy = incarnation("ledger-0", start("ledger-0", 1, 0).getIncarnation());
-    Rider.Builder rider = Rider.newBuilder().setNode("ledger-0").setFrom(copy).setCommitted(at(7));
+    BarrierRequest.Builder round = BarrierRequest.newBuilder().setRound(1);
+    round.addCopiesBuilder().setSeat(1).setOwn(from(copy).setCommitted(at(7)));
     Semaphore syncs = new Semaphore(1);
     try (CommitFile file = syncing(dir, syncs::acquireUninterruptibly)) {
       node(1).barriers().keepCommitsIn(file);
@@ -174,12 +170,11 @@ class CommitMemoryTest extends AuthorityFixture {
         soon().until(() -> !ask(from(copy).setCommitted(at(5))).hasSyncedOnlyTo());
 
         assertThat(ask(from(copy).setCommitted(at(7))).getSyncedOnlyTo()).isEqualTo(5);
-        assertThat(ask(from(relay).addRiders(rider)).getEndorsements(0).getSyncedOnlyTo())
-            .isEqualTo(5);
+        assertThat(ownPartOfAnswerTo(round).getSyncedOnlyTo()).isEqualTo(5);
       } finally {
         syncs.release(100);
       }
-      soon().until(() -> !ask(from(relay).addRiders(rider)).getEndorsements(0).hasSyncedOnlyTo());
+      soon().until(() -> !ownPartOfAnswerTo(round).hasSyncedOnlyTo());
     }
   }
 
@@ -286,6 +281,15 @@ class CommitMemoryTest extends AuthorityFixture {
 
   private BarrierReply ask(BarrierRequest.Builder request) {
     return node(1).barriers().answer(request.build()).orElseThrow();
+  }
+
+  private BarrierReply ownPartOfAnswerTo(BarrierRequest.Builder round) {
+    return node(1)
+        .barriers()
+        .answerEach(round.build(), seat -> notice -> {})
+        .get(0)
+        .getCopies(0)
+        .getOwn();
   }
 
   private static LogMark at(long offset) {

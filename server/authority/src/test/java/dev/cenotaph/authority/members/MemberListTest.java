@@ -70,19 +70,6 @@ class MemberListTest extends AuthorityFixture {
     refused(twin, "already has the address");
   }
 
-  /**
-   * A relay's endorsements count only under a roster that the node has heard of from the members.
-   */
-  @Test
-  void everyStepRaisesTheRoster() {
-    long before = view().roster();
-    accepted(add(3));
-    long joining = view().roster();
-    moveOn();
-
-    assertThat(joining).isGreaterThan(before).isLessThan(view().roster());
-  }
-
   @Test
   void aRemovedFirstMemberKeepsTheTokenByWhichItCanHearOfThat() {
     accepted(add(3));

@@ -15,7 +15,6 @@ import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
-import dev.cenotaph.simulation.store.StoreProcess;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimLoop;
@@ -34,7 +33,7 @@ public final class SimLink implements AuthorityLink {
 
   private final Network network;
   private final SimLoop inbox;
-  private final Address<StoreProcess> relay;
+
   private final Authorities authorities;
   private final SavedList known;
   private final Map<String, Consumer<BarrierReply>> streams = new HashMap<>();
@@ -42,10 +41,7 @@ public final class SimLink implements AuthorityLink {
   private List<Address<AuthorityProcess>> members;
   private long version = -1;
 
-  /** {@code relay} is null for a node that has none. */
-  public SimLink(
-      Network network, SimLoop inbox, Authorities authorities, Address<StoreProcess> relay) {
-    this.relay = relay;
+  public SimLink(Network network, SimLoop inbox, Authorities authorities) {
     this.network = network;
     this.inbox = inbox;
     this.authorities = authorities;
@@ -75,11 +71,6 @@ public final class SimLink implements AuthorityLink {
   }
 
   @Override
-  public boolean hasRelay() {
-    return relay != null;
-  }
-
-  @Override
   public void listen(ObjIntConsumer<BarrierReply> newListener) {
     streams.clear();
     listener = newListener;
@@ -88,14 +79,10 @@ public final class SimLink implements AuthorityLink {
   @Override
   public void barrier(int member, BarrierRequest request) {
     ObjIntConsumer<BarrierReply> told = listener;
-    String host = member == members() ? "relay" : members.get(member).host();
+    String host = members.get(member).host();
     Consumer<BarrierReply> stream =
         streams.computeIfAbsent(host + " " + member, first -> reply -> told.accept(reply, member));
-    if (member == members()) {
-      network.send(inbox, relay, to -> to.relay(request, inbox, stream));
-    } else {
-      network.send(inbox, members.get(member), to -> to.barrier(request, inbox, stream));
-    }
+    network.send(inbox, members.get(member), to -> to.barrier(request, inbox, stream));
   }
 
   @Override

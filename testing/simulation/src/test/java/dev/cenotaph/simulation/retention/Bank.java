@@ -12,8 +12,6 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
-import dev.cenotaph.protocol.v1.BarrierReply;
-import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.simulation.authority.Authorities;
@@ -84,11 +82,6 @@ final class Bank extends Host {
 
   Participant.Status status() {
     return node.status();
-  }
-
-  /** Asks the node as another would ask its relay. */
-  void relay(BarrierRequest request, Consumer<BarrierReply> answer) {
-    node.relay(request, answer);
   }
 
   boolean serving() {

@@ -37,7 +37,7 @@ public final class StoreHost extends Host {
   private Identity identity;
   private Duration longestLease = Duration.ZERO;
   private StoreProcess program;
-  private Address<StoreProcess> relay;
+
   private SimShard shard;
   private long rewoundAt = -1;
 
@@ -238,13 +238,6 @@ public final class StoreHost extends Host {
   }
 
   /** Takes effect at the next start. */
-  public void setRelay(StoreHost other) {
-    relay = other.address();
-  }
-
-  Address<StoreProcess> relay() {
-    return relay;
-  }
 
   /** Takes effect at the next start. */
   public void setLease(Lease lease) {

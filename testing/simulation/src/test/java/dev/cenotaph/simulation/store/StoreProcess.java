@@ -6,8 +6,6 @@ import dev.cenotaph.participant.Environment;
 import dev.cenotaph.participant.FenceSource;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
-import dev.cenotaph.protocol.v1.BarrierReply;
-import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.simulation.authority.SimLink;
@@ -22,7 +20,6 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -188,16 +185,6 @@ public final class StoreProcess implements Endpoint {
     return engine.rows().get(subject);
   }
 
-  /** Answers another node's barrier. */
-  public void relay(BarrierRequest request, SimLoop caller, Consumer<BarrierReply> stream) {
-    participant.relay(
-        request,
-        reply -> {
-          world.count("state: relay answers" + (reply.getFencesCount() > 0 ? " with fences" : ""));
-          world.network().reply(inbox, caller, () -> stream.accept(reply));
-        });
-  }
-
   private void start() {
     role.begin(data);
     Environment env =
@@ -206,7 +193,7 @@ public final class StoreProcess implements Endpoint {
             engineLoop,
             disks.fences,
             disks.spool,
-            new SimLink(world.network(), inbox, host.authorities(), host.relay()),
+            new SimLink(world.network(), inbox, host.authorities()),
             world.random(),
             new CompositeMeterRegistry());
     var purger = new SimCustody(world, this, data, role);
