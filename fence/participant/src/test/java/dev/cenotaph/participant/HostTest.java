@@ -179,6 +179,31 @@ class HostTest extends Scenario {
   }
 
   @Test
+  void storesThatAnswerAtOnceDrainABacklogQuicklyAndNewErasuresPassIt() {
+    IntStream.range(0, 20_000).forEach(i -> authority.fence("old" + i));
+    authority.announceFences(0);
+    pass(1000);
+    List<Recorder> guests = IntStream.range(0, 10).mapToObj(i -> new Recorder("s" + i)).toList();
+    guests.forEach(node.host()::sweep);
+
+    pass(500);
+    assertThat(guests).allSatisfy(guest -> assertThat(guest.swept).hasSizeGreaterThanOrEqualTo(4000));
+
+    long urgent = authority.fence("urgent");
+    authority.announceFences(0);
+    pass(10);
+    assertThat(confirmersOf(urgent)).hasSize(guests.size());
+
+    IntStream.range(0, 1000).forEach(i -> authority.fence("burst" + i));
+    authority.announceFences(0);
+    pass(300);
+    assertThat(confirmersOf(urgent + 500)).hasSize(guests.size());
+
+    pass(2000);
+    assertThat(guests).allMatch(guest -> guest.swept.size() == 21_001);
+  }
+
+  @Test
   void newErasuresPassABurstWhichGoesOldestFirstAndPassesAJoin() {
     IntStream.range(0, 20_000).forEach(i -> authority.fence("old" + i));
     authority.announceFences(0);

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three nodes that each hold a copy of both shards of a store, which also has a replica. */
+/** Three nodes that each hold a copy of both shards of a store, and one with both of its replica's. */
 class NodeOfCopiesTest {
   private static final StoreSpec LEDGER =
       new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null).withCopies(3, 0);
@@ -37,7 +37,7 @@ class NodeOfCopiesTest {
 
   @Test
   void callersReplicasAndRefusalsOutliveANode(@TempDir Path dir) throws Exception {
-    var replica = new StoreSpec("copy", StoreKind.KEY_VALUE, 2, "ledger");
+    var replica = new StoreSpec("copy", StoreKind.KEY_VALUE, 2, "ledger").withCopies(1, 1);
     try (TestCluster up = TestCluster.up(dir, new Topology(3, List.of(LEDGER, replica)))) {
       cluster = up;
       anyNodeNamesThePrimaryAndCounts();
@@ -78,6 +78,7 @@ class NodeOfCopiesTest {
   private void theReplicaLeavesAFrozenPrimary() throws IOException {
     String frozen = write(NODES, of(0), "second");
     cluster.awaitCount("copy-0", of(0), 2);
+cluster.awaitCount("copy-0", of(1), 1);
     cluster.node(frozen).pause();
 
     write(NODES.stream().filter(node -> !node.equals(frozen)).toList(), of(0), "third");

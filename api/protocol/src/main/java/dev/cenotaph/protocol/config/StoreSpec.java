@@ -1,4 +1,5 @@
 package dev.cenotaph.protocol.config;
+import java.util.regex.Pattern;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -31,6 +32,8 @@ public record StoreSpec(
     @JsonInclude(Include.NON_DEFAULT) int nodes,
     @JsonInclude(Include.NON_NULL) @Nullable Roster roster) {
   public static final int REPLICATED = 3;
+
+private static final Pattern NUMBER_OF_NODE = Pattern.compile("-[0-9]+$");
 
   private static final String REPLACE_IT =
       "Add a store with three copies, have the app write its rows there, and retire this one";
@@ -82,9 +85,8 @@ public record StoreSpec(
         name,
         copies);
     checkArgument(
-        mayHaveCopies(kind, primary) || (copies == 1 && (nodes == 0 || nodes == shards)),
-        "store %s is a replica or external, so it has one copy, and one node for each shard",
-        name);
+        mayHaveCopies(kind, primary) || copies == 1, "store %s is a replica or external, so it has one copy", name);
+checkArgument(kind != StoreKind.EXTERNAL || nodes == 0 || nodes == shards, "store %s is external, so it has one node for each shard", name);
     checkArgument(
         nodes == 0 || (nodes >= copies && nodes <= shards * copies),
         "store %s needs %s to %s nodes, not %s",
@@ -205,7 +207,12 @@ public record StoreSpec(
     return IntStream.range(0, copies).mapToObj(copy -> (shard + copy * step) % count).toList();
   }
 
-  /** The shards of which a node is laid out with a copy, in order. */
+  /** The name of the node that first leads a shard, or the one that the shard was split from. */
+public String firstNodeOf(int shard) {
+return nodeName(nodesOf(shard % shards).get(0));
+}
+
+/** The shards of which a node is laid out with a copy, in order. */
   public List<Integer> shardsOn(int node) {
     return IntStream.range(0, shards).filter(s -> nodesOf(s).contains(node)).boxed().toList();
   }
@@ -219,7 +226,7 @@ public record StoreSpec(
 
   /** A node's name is its store's, a hyphen and a number. */
   public static String storeOfNode(String node) {
-    return node.replaceFirst("-[0-9]+$", "");
+    return NUMBER_OF_NODE.matcher(node).replaceFirst("");
   }
 
   public String nodeName(int number) {

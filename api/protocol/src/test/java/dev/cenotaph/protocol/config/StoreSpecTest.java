@@ -69,13 +69,22 @@ class StoreSpecTest {
   }
 
   @Test
-  void aReplicaOrAnExternalStoreHasOneCopyAndANodeForEachShard() {
+  void aReplicaOrAnExternalStoreHasOneCopy() {
     for (StoreSpec spec :
         List.of(
             new StoreSpec("copy", StoreKind.KEY_VALUE, 4, "ledger"),
             new StoreSpec("bank", StoreKind.EXTERNAL, 4, null))) {
       assertThatThrownBy(() -> spec.withCopies(3, 0)).hasMessageContaining("one copy");
-      assertThatThrownBy(() -> spec.withCopies(1, 2)).hasMessageContaining("one node for each");
-    }
-  }
+      }
+}
+
+@Test
+void ofThoseOnlyAReplicaMayHaveFewerNodesThanShards() {
+var bank = new StoreSpec("bank", StoreKind.EXTERNAL, 4, null);
+StoreSpec replica = new StoreSpec("copy", StoreKind.KEY_VALUE, 4, "ledger").withCopies(1, 2);
+
+assertThatThrownBy(() -> bank.withCopies(1, 2)).hasMessageContaining("one node for each");
+assertThat(replica.shardsOn(1)).containsExactly(1, 3);
+assertThat(replica.firstNodeOf(3)).isEqualTo("copy-1");
+}
 }

@@ -1,4 +1,5 @@
 package dev.cenotaph.engines.appendlog;
+import dev.cenotaph.engines.SharedHeap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -36,7 +37,13 @@ import org.jspecify.annotations.Nullable;
  * manifest. It opens exactly as the last manifest left it.
  */
 final class SegmentFolder implements Closeable {
-  private static final int MAX_BYTES = 256 << 20;
+  /**
+   * For the logs' unsealed indexes. Each log may also be sealing one and rebuilding another for a
+   * purge. Very small segments would use up the process's files.
+   */
+  static final SharedHeap INDEXES = new SharedHeap(8, 4 << 20, Long.MAX_VALUE);
+
+private static final int MAX_BYTES = 256 << 20;
 
   /** A snapshot seals a larger last segment, to link it instead of copying it. */
   private static final int MAX_COPIED_BYTES = 16 << 20;
@@ -48,7 +55,7 @@ final class SegmentFolder implements Closeable {
   private final BorrowedSegments borrowed;
   private final Segment.Home home;
   private final int maxRows;
-  private final HeapShare heap;
+  private final SharedHeap.Share heap;
   private final WriteBehind behind;
   private final ByteBuffer unwritten = ByteBuffer.allocate(WRITE_BYTES + RecordReader.MAX_BYTES);
   private WriteBehind.@Nullable Tail tail;
@@ -96,7 +103,7 @@ final class SegmentFolder implements Closeable {
     }
     borrowed = new BorrowedSegments(folder);
     home = new Segment.Home(folder, borrowed);
-    heap = new HeapShare();
+    heap = INDEXES.join();
     behind = new WriteBehind(folder);
     try {
       open(Manifest.read(folder));

@@ -1,4 +1,5 @@
 package dev.cenotaph.engines.kv;
+import dev.cenotaph.engines.SharedHeap;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.PackedPut;
@@ -16,7 +17,7 @@ import org.rocksdb.RocksDBException;
  * <p>Nothing reads the changes here: whoever is about to read the table first writes out those that
  * concern it. A subject's changes keep their order. Thread-safe, inside {@link Rocks#call}.
  */
-final class Staging {
+final class Staging implements AutoCloseable {
   /** A bin takes a range of subjects' hashes, and so of keys. */
   private static final int BIN_BITS = 7;
 
@@ -26,7 +27,10 @@ final class Staging {
   /** The low bits of a slot, which say where in the bin its change is. The rest is hash. */
   private static final long POSITION_MASK = BIN_BYTES - 1;
 
-  private final Table table;
+  private static final SharedHeap BINS = new SharedHeap(8, 512 << 10, BIN_BYTES << BIN_BITS);
+
+private final SharedHeap.Share heap = BINS.join();
+private final Table table;
   private final EncodedBatch adding;
   private final List<Bin> bins = Stream.generate(Bin::new).limit(1 << BIN_BITS).toList();
 
@@ -110,7 +114,7 @@ final class Staging {
     Bin bin = binOf(RowKeys.hash(key));
     int bytes = Integer.BYTES + adding.recordBytes(key, valueLength);
     synchronized (bin) {
-      if (bin.changes.position() + bytes <= BIN_BYTES) {
+      if (bin.changes.position() + bytes <= binBytes()) {
         return bin;
       }
     }
@@ -129,7 +133,7 @@ final class Staging {
     if (bin.changes.remaining() < bytes) {
       int needed = bin.changes.position() + bytes;
       bin.changes =
-          ByteBuffer.allocate(Math.max(needed, Math.min(2 * needed, BIN_BYTES)))
+          ByteBuffer.allocate(Math.max(needed, Math.min(2 * needed, binBytes())))
               .put(bin.changes.flip());
     }
     if (bin.size == bin.slots.length) {
@@ -170,7 +174,7 @@ final class Staging {
     }
   }
 
-  private static void empty(Bin bin, EncodedBatch batch) throws RocksDBException {
+  private void empty(Bin bin, EncodedBatch batch) throws RocksDBException {
     synchronized (bin.writing) {
       synchronized (bin) {
         Arrays.sort(bin.slots, 0, bin.size);
@@ -180,8 +184,8 @@ final class Staging {
         }
         batch.write();
         bin.size = 0;
-        // Only a single large value makes a bin outgrow its size.
-        boolean outgrown = bin.changes.capacity() > BIN_BYTES;
+        // A single large value makes a bin outgrow its size, and so do more copies on the node.
+        boolean outgrown = bin.changes.capacity() > binBytes();
         bin.changes = outgrown ? ByteBuffer.allocate(0) : bin.changes.clear();
       }
     }
@@ -192,7 +196,16 @@ final class Staging {
     batch.add(bin.changes.array(), at + Integer.BYTES, bin.changes.getInt(at));
   }
 
-  private Bin binOf(long hash) {
+  private int binBytes() {
+return (int) (heap.bytes() >> BIN_BITS);
+}
+
+@Override
+public void close() {
+heap.close();
+}
+
+private Bin binOf(long hash) {
     return bins.get((int) (hash >>> (Long.SIZE - BIN_BITS)));
   }
 }

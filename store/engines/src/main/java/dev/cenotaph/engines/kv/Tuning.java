@@ -23,13 +23,13 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.WriteOptions;
 
 /**
- * One database's RocksDB options. Its memory is the cache, each table's memtables, and the Bloom
+ * One database's RocksDB options. Its memory is its part of the {@link RocksMemory}, and the Bloom
  * filters: under two bytes for each subject in each file, so at most that for each row. They stay
  * out of the cache, where finding them doubled the cost of looking up an absent subject.
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final long CACHE_BYTES = 128 * MIB;
+  
 
   /** Small, because an insert costs what its walk through the skip list misses in the cache. */
   private static final long MEMTABLE_BYTES = 16 * MIB;
@@ -57,7 +57,7 @@ final class Tuning implements AutoCloseable {
   static final int MOST_RUNS = 64;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
-  private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
+  private final RocksMemory memory = new RocksMemory();
 
   final RocksBudget pace = own(new RocksBudget());
   final Compactor compactor = own(new Compactor());
@@ -71,7 +71,8 @@ final class Tuning implements AutoCloseable {
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)
           .setSstFileManager(pace.trash)
-          .setAtomicFlush(true)
+          .setWriteBufferManager(RocksMemory.MEMTABLES)
+.setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
           // A read that waits its turn to write out staged rows would spin meanwhile.
@@ -119,7 +120,7 @@ final class Tuning implements AutoCloseable {
     BlockBasedTableConfig blocks =
         new BlockBasedTableConfig()
             .setBlockSize(8 << 10)
-            .setBlockCache(cache)
+            .setBlockCache(memory.cache)
             .setIndexType(IndexType.kTwoLevelIndexSearch);
     if (layout == Rocks.Layout.STAGED) {
       options.setWriteBufferSize(STAGED_MEMTABLE_BYTES);
@@ -188,5 +189,6 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     owned.forEach(AbstractNativeReference::close);
+memory.close();
   }
 }

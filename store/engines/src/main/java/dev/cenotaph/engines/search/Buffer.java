@@ -18,8 +18,7 @@ final class Buffer {
   /** A segment pays for each distinct word once, and large segments are seldom merged. */
   static final int MAX_DOCUMENTS = 1 << 18;
 
-  /** Two buffers and the making of a segment take several times this. */
-  private static final long MAX_BYTES = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32);
+  
 
   /** The bytes that a distinct word takes in the two dictionaries. */
   private static final int TERM_BYTES = 64;
@@ -86,10 +85,10 @@ final class Buffer {
     return rows.size();
   }
 
-  boolean isFull() {
+  boolean isFull(long maxBytes) {
     long wordBytes =
         (long) Integer.BYTES * text.tokenCount() + (long) TERM_BYTES * text.terms.size();
-    return size() == MAX_DOCUMENTS || Math.max(valueBytes, wordBytes + rows.idBytes()) >= MAX_BYTES;
+    return size() == MAX_DOCUMENTS || Math.max(valueBytes, wordBytes + rows.idBytes()) >= maxBytes;
   }
 
   View view() {

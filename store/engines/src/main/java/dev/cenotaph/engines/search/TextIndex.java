@@ -1,4 +1,5 @@
 package dev.cenotaph.engines.search;
+import dev.cenotaph.engines.SharedHeap;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -52,12 +53,16 @@ final class TextIndex implements Closeable {
 
   private static final int REPLACED_AT_ONCE = 1 << 16;
 
-  private final Analyzer analyzer = new StandardAnalyzer();
+  /** Two buffers and the making of a segment take several times a share. */
+private static final SharedHeap BUFFERS = new SharedHeap(8, 256 << 10, Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32));
+
+private final Analyzer analyzer = new StandardAnalyzer();
   private final Words words = new Words(analyzer);
   private final SegmentBuilder builder = new SegmentBuilder();
   private final Scratch scratch = new Scratch();
   private final LuceneIndex index;
   private final long queryBytes;
+private final SharedHeap.Share heap;
   private final ThreadLoop thread = new ThreadLoop("search-indexer");
 
   /**
@@ -66,7 +71,8 @@ final class TextIndex implements Closeable {
   private final AtomicInteger queries = new AtomicInteger();
 
   // All guarded by this.
-  private Buffer open = new Buffer();
+  
+private Buffer open = new Buffer();
   private Buffer sealed = new Buffer();
   private CompletableFuture<Void> openIndexed = new CompletableFuture<>();
   private CompletableFuture<Void> sealedIndexed = CompletableFuture.completedFuture(null);
@@ -84,6 +90,7 @@ final class TextIndex implements Closeable {
   TextIndex(Path folder, long queryBytes) throws IOException {
     this.queryBytes = queryBytes;
     index = new LuceneIndex(folder);
+heap = BUFFERS.join();
   }
 
   /**
@@ -214,7 +221,7 @@ final class TextIndex implements Closeable {
       closed = true;
     }
     thread.close();
-    try (analyzer) {
+    try (analyzer; heap) {
       index.close();
     }
   }
@@ -246,7 +253,7 @@ final class TextIndex implements Closeable {
 
   private synchronized void add(Iterable<Change.Put> puts) throws IOException {
     for (Change.Put put : puts) {
-      while (open.isFull()) {
+      while (open.isFull(heap.bytes())) {
         var unused = requestIndexing();
         try {
           wait();

@@ -1,4 +1,5 @@
 package dev.cenotaph.engines.appendlog;
+import dev.cenotaph.engines.SharedHeap;
 
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
@@ -58,7 +59,7 @@ class AppendLogEngineTest extends RowEngineContract {
 
   @Test
   void aSegmentIsSealedWhenItsIndexHasItsShareOfTheHeap() throws IOException {
-    List<HeapShare> others = Stream.generate(HeapShare::new).limit(10_000).toList();
+    List<SharedHeap.Share> others = Stream.generate(SegmentFolder.INDEXES::join).limit(10_000).toList();
     try (RowEngine log = openForManyRows(root)) {
       for (List<Integer> batch :
           Lists.partition(IntStream.rangeClosed(1, 60_000).boxed().toList(), 1000)) {
@@ -69,7 +70,7 @@ class AppendLogEngineTest extends RowEngineContract {
 
       assertThat(root.resolve("1.index")).exists();
     } finally {
-      others.forEach(HeapShare::close);
+      others.forEach(SharedHeap.Share::close);
     }
   }
 

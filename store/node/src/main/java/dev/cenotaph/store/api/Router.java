@@ -153,6 +153,6 @@ record Router(NodeCopies node) {
     return node.replicated() || node.mayLackShards()
         ? MisdirectedException.notPrimary(shard, primary)
         : MisdirectedException.wrongShard(
-            what + " belongs to " + node.spec().nodeName(shard), primary);
+            what + " belongs to " + node.spec().firstNodeOf(shard), primary);
   }
 }

@@ -216,7 +216,7 @@ public final class Peers {
     }
     StoreSpec spec = config.cluster().store(storeName);
     return spec.copies() == 1 && spec.roster() == null && !(replicated && spec.equals(store))
-        ? spec.nodeName(shard % spec.shards())
+        ? spec.firstNodeOf(shard)
         : null;
   }
 
@@ -270,7 +270,7 @@ public final class Peers {
             .filter(other -> store.name().equals(other.primary()))
             .filter(
                 other -> stores.stream().noneMatch(known -> known.getStore().equals(other.name())))
-            .map(other -> other.nodeName(shard % other.shards()));
+            .map(other -> other.firstNodeOf(shard));
     Stream<String> registered =
         stores.stream()
             .filter(other -> store.name().equals(other.getFollows()))

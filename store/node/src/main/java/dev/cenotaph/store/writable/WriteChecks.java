@@ -55,7 +55,7 @@ record WriteChecks(Identity identity, Ownership ownership) {
     return map.shards() > identity.store().shards()
         ? new Flaw(Cause.NOT_PRIMARY, Repeats.OTHER_HALF.getDetail())
         : new Flaw(
-            Cause.WRONG_SHARD, "This subject belongs to " + identity.store().nodeName(shard));
+            Cause.WRONG_SHARD, "This subject belongs to " + identity.store().firstNodeOf(shard));
   }
 
   private static @Nullable Flaw flaw(Write write) {

@@ -1,4 +1,5 @@
 package dev.cenotaph.authority.stores.api;
+import dev.cenotaph.protocol.levels.Levels;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
@@ -134,6 +135,8 @@ public final class StoreRoutes {
                   .filter(p -> p.kind() == spec.kind() && p.shards() == spec.shards())
                   .isPresent(),
           "A replica needs a primary in service, of the same kind and number of shards");
+checkArgument(spec.nodes() == 0 || Calls.await(authority.controls().read(view -> view.controls().level())) >= Levels.OF_0_6,
+"A replica needs one node for each shard until \"cenotaph upgrade\" has run");
     }
     ClusterMap map =
         new ClusterMap(
