@@ -187,7 +187,8 @@ class HostTest extends Scenario {
     guests.forEach(node.host()::sweep);
 
     pass(500);
-    assertThat(guests).allSatisfy(guest -> assertThat(guest.swept).hasSizeGreaterThanOrEqualTo(4000));
+    assertThat(guests)
+        .allSatisfy(guest -> assertThat(guest.swept).hasSizeGreaterThanOrEqualTo(4000));
 
     long urgent = authority.fence("urgent");
     authority.announceFences(0);

@@ -185,7 +185,6 @@ final class ScriptedAuthority implements AuthorityLink {
         answer
             .setRound(request.getRound())
             .setStanding(standing(request.getFrom()))
-            
             .setApplied(applied[member])
             .setDirectives(directives)
             .setShard(shard)

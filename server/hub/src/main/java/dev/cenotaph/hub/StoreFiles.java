@@ -5,13 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import dev.cenotaph.hub.connector.BackgroundStore;
 import dev.cenotaph.hub.connector.Connector;
-import dev.cenotaph.hub.connector.GuardedStore;
-import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
-import dev.cenotaph.hub.connector.UnfencedStore;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -48,20 +44,7 @@ final class StoreFiles implements AutoCloseable {
 
     /** Throws unless the store answers at the level for which it was opened. */
     void reach(StoreLevel level) throws StoreFailure {
-      if (store instanceof BackgroundStore background) {
-        Connectors.within(
-            background,
-            () -> {
-              background.check();
-              return background;
-            });
-      } else if (level != StoreLevel.FENCED) {
-        as(UnfencedStore.class).needs();
-      } else if (store instanceof ObjectStore objects) {
-        objects.check();
-      } else {
-        as(GuardedStore.class).state();
-      }
+      StoreRole.of(store, level).reach(this);
     }
   }
 

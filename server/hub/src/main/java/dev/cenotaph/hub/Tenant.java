@@ -296,7 +296,7 @@ final class Tenant {
           end();
           LOG.info("This hub now sweeps {}", listed.getName());
           tenure = next;
-          guards.follow(next.engine() instanceof Sweeper sweeper ? sweeper.guards() : null);
+          guards.follow(next.guards());
           saga = host.sweep(next);
           sweeping = true;
           // Stores that are taken together would otherwise all be polled in one tick.

@@ -2,7 +2,6 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.Identity;
@@ -10,54 +9,65 @@ import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
-import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a store on this hub, as the saga sees it. */
 record Tenure(
-    Tenant tenant, StoreLevel level, StoreWork engine, Verifier verifier, @Nullable RowScan scan)
+    Tenant tenant,
+    StoreLevel level,
+    StoreWork engine,
+    Verifier verifier,
+    @Nullable RowScan scan,
+    @Nullable GuardPass guards)
     implements Guest {
   /** Its store is not reached yet, but its file is read. */
   static Tenure of(Tenant tenant, Sweeper.Setting setting) throws StoreFailure {
-    Background background = tenant.background().orElse(null);
-    if (background != null) {
-      BackgroundWork work = background.newWork(setting);
-      return new Tenure(tenant, StoreLevel.of(tenant.listed().getHosting()), work, work, work);
-    }
-    return of(tenant, setting, setting.opener().open().store() instanceof ObjectStore);
+    return of(
+        tenant,
+        setting,
+        tenant.background().isPresent()
+            ? StoreRole.BACKGROUND
+            : StoreRole.of(setting.opener().open().store(), levelOf(tenant)));
   }
 
   /** For a store that cannot be used, and whose faults must be reported all the same. */
   static Tenure blind(Tenant tenant, Sweeper.Setting setting) {
-    return of(tenant, setting, /* holdsObjects= */ false);
+    return of(tenant, setting, StoreRole.byDefaultAt(levelOf(tenant)));
   }
 
-  private static Tenure of(Tenant tenant, Sweeper.Setting setting, boolean holdsObjects) {
-    Hosting hosting = tenant.listed().getHosting();
-    StoreLevel level = StoreLevel.of(hosting);
-    StoreWork work;
-    if (level != StoreLevel.FENCED) {
-      work = new UnfencedSweeper(setting, tenant.directory(), tenant.engineLoop()::epochMillis);
-    } else if (holdsObjects) {
-      work = new ObjectSweeper(setting);
-    } else {
-      work = new Sweeper(setting, new MarkedStore(setting.opener()));
-    }
-    Verifier verifier =
-        work instanceof Sweeper sweeper
-            ? new ServiceInspector(
-                sweeper, setting, tenant.engineLoop()::epochMillis, () -> faultsOf(tenant, sweeper))
-            : work;
-    return new Tenure(tenant, level, work, verifier, work.patrol());
+  private static Tenure of(Tenant tenant, Sweeper.Setting setting, StoreRole role) {
+    LongSupplier clock = tenant.engineLoop()::epochMillis;
+    return switch (role) {
+      case BACKGROUND -> unguarded(tenant, tenant.background().orElseThrow().newWork(setting));
+      case UNFENCED -> unguarded(tenant, new UnfencedSweeper(setting, tenant.directory(), clock));
+      case OBJECTS -> unguarded(tenant, new ObjectSweeper(setting));
+      case GUARDED -> {
+        var sweeper = new Sweeper(setting, new MarkedStore(setting.opener()));
+        var inspector =
+            new ServiceInspector(sweeper, setting, clock, () -> faultsOf(tenant, sweeper));
+        yield new Tenure(
+            tenant, levelOf(tenant), sweeper, inspector, sweeper.patrol(), sweeper.guards());
+      }
+    };
   }
 
+  private static Tenure unguarded(Tenant tenant, StoreWork work) {
+    return new Tenure(tenant, levelOf(tenant), work, work, work.patrol(), null);
+  }
+
+  private static StoreLevel levelOf(Tenant tenant) {
+    return StoreLevel.of(tenant.listed().getHosting());
+  }
+
+  /** A service saves it beside its guards. */
   @Override
   public boolean keepsProgress() {
-    return engine instanceof Sweeper;
+    return guards != null;
   }
 
   /** A folder or a guard gives a true generation, so newer rows are kept as in a built-in store. */

@@ -27,7 +27,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three nodes that each hold a copy of both shards of a store, and one with both of its replica's. */
+/**
+ * Three nodes that each hold a copy of both shards of a store, and one with both of its replica's.
+ */
 class NodeOfCopiesTest {
   private static final StoreSpec LEDGER =
       new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null).withCopies(3, 0);
@@ -78,7 +80,7 @@ class NodeOfCopiesTest {
   private void theReplicaLeavesAFrozenPrimary() throws IOException {
     String frozen = write(NODES, of(0), "second");
     cluster.awaitCount("copy-0", of(0), 2);
-cluster.awaitCount("copy-0", of(1), 1);
+    cluster.awaitCount("copy-0", of(1), 1);
     cluster.node(frozen).pause();
 
     write(NODES.stream().filter(node -> !node.equals(frozen)).toList(), of(0), "third");

@@ -84,9 +84,9 @@ public final class Jvm {
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
 
   /** Beyond this many, a node's copies only divide the same memory more finely. */
-private static final int MOST_FURTHER_COPIES = 32;
+  private static final int MOST_FURTHER_COPIES = 32;
 
-private Jvm() {}
+  private Jvm() {}
 
   /** Options later in the command win, so {@code extra} can override any of the defaults. */
   public static List<String> command(Layout layout, String node, List<String> extra) {
@@ -252,7 +252,7 @@ private Jvm() {}
     StoreSpec store = layout.cluster().map().store(spec.store());
     // A node that was added empty may come to hold as much as one of the first.
     int copies = store.shardsOn(spec.shard() % store.nodeCount()).size();
-int further = Math.min(copies - 1, MOST_FURTHER_COPIES);
+    int further = Math.min(copies - 1, MOST_FURTHER_COPIES);
     return SHARES_OF_A_NODE + (long) further * (indexesOnHeap(layout, node) ? 2 : 1);
   }
 

@@ -1,5 +1,4 @@
 package dev.cenotaph.protocol.config;
-import java.util.regex.Pattern;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -9,6 +8,7 @@ import dev.cenotaph.protocol.ShardMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public record StoreSpec(
     @JsonInclude(Include.NON_NULL) @Nullable Roster roster) {
   public static final int REPLICATED = 3;
 
-private static final Pattern NUMBER_OF_NODE = Pattern.compile("-[0-9]+$");
+  private static final Pattern NUMBER_OF_NODE = Pattern.compile("-[0-9]+$");
 
   private static final String REPLACE_IT =
       "Add a store with three copies, have the app write its rows there, and retire this one";
@@ -85,8 +85,13 @@ private static final Pattern NUMBER_OF_NODE = Pattern.compile("-[0-9]+$");
         name,
         copies);
     checkArgument(
-        mayHaveCopies(kind, primary) || copies == 1, "store %s is a replica or external, so it has one copy", name);
-checkArgument(kind != StoreKind.EXTERNAL || nodes == 0 || nodes == shards, "store %s is external, so it has one node for each shard", name);
+        mayHaveCopies(kind, primary) || copies == 1,
+        "store %s is a replica or external, so it has one copy",
+        name);
+    checkArgument(
+        kind != StoreKind.EXTERNAL || nodes == 0 || nodes == shards,
+        "store %s is external, so it has one node for each shard",
+        name);
     checkArgument(
         nodes == 0 || (nodes >= copies && nodes <= shards * copies),
         "store %s needs %s to %s nodes, not %s",
@@ -208,11 +213,11 @@ checkArgument(kind != StoreKind.EXTERNAL || nodes == 0 || nodes == shards, "stor
   }
 
   /** The name of the node that first leads a shard, or the one that the shard was split from. */
-public String firstNodeOf(int shard) {
-return nodeName(nodesOf(shard % shards).get(0));
-}
+  public String firstNodeOf(int shard) {
+    return nodeName(nodesOf(shard % shards).get(0));
+  }
 
-/** The shards of which a node is laid out with a copy, in order. */
+  /** The shards of which a node is laid out with a copy, in order. */
   public List<Integer> shardsOn(int node) {
     return IntStream.range(0, shards).filter(s -> nodesOf(s).contains(node)).boxed().toList();
   }

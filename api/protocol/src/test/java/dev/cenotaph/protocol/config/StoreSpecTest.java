@@ -75,16 +75,16 @@ class StoreSpecTest {
             new StoreSpec("copy", StoreKind.KEY_VALUE, 4, "ledger"),
             new StoreSpec("bank", StoreKind.EXTERNAL, 4, null))) {
       assertThatThrownBy(() -> spec.withCopies(3, 0)).hasMessageContaining("one copy");
-      }
-}
+    }
+  }
 
-@Test
-void ofThoseOnlyAReplicaMayHaveFewerNodesThanShards() {
-var bank = new StoreSpec("bank", StoreKind.EXTERNAL, 4, null);
-StoreSpec replica = new StoreSpec("copy", StoreKind.KEY_VALUE, 4, "ledger").withCopies(1, 2);
+  @Test
+  void ofThoseOnlyAReplicaMayHaveFewerNodesThanShards() {
+    var bank = new StoreSpec("bank", StoreKind.EXTERNAL, 4, null);
+    StoreSpec replica = new StoreSpec("copy", StoreKind.KEY_VALUE, 4, "ledger").withCopies(1, 2);
 
-assertThatThrownBy(() -> bank.withCopies(1, 2)).hasMessageContaining("one node for each");
-assertThat(replica.shardsOn(1)).containsExactly(1, 3);
-assertThat(replica.firstNodeOf(3)).isEqualTo("copy-1");
-}
+    assertThatThrownBy(() -> bank.withCopies(1, 2)).hasMessageContaining("one node for each");
+    assertThat(replica.shardsOn(1)).containsExactly(1, 3);
+    assertThat(replica.firstNodeOf(3)).isEqualTo("copy-1");
+  }
 }

@@ -1,5 +1,4 @@
 package dev.cenotaph.engines.appendlog;
-import dev.cenotaph.engines.SharedHeap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ReadsInProgress;
 import dev.cenotaph.engines.ScratchCopy;
+import dev.cenotaph.engines.SharedHeap;
 import dev.cenotaph.engines.WriteBehind;
 import java.io.Closeable;
 import java.io.IOException;
@@ -43,7 +43,7 @@ final class SegmentFolder implements Closeable {
    */
   static final SharedHeap INDEXES = new SharedHeap(8, 4 << 20, Long.MAX_VALUE);
 
-private static final int MAX_BYTES = 256 << 20;
+  private static final int MAX_BYTES = 256 << 20;
 
   /** A snapshot seals a larger last segment, to link it instead of copying it. */
   private static final int MAX_COPIED_BYTES = 16 << 20;

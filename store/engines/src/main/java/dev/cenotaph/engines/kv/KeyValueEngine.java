@@ -179,8 +179,8 @@ public final class KeyValueEngine implements RowEngine {
   public void close() {
     rocks.close();
     batch.close();
-staging.close();
-Io.run(borrowed::close);
+    staging.close();
+    Io.run(borrowed::close);
   }
 
   private final class Applying implements Changes.Visitor {

@@ -1,8 +1,8 @@
 package dev.cenotaph.engines.kv;
-import dev.cenotaph.engines.SharedHeap;
 
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.PackedPut;
+import dev.cenotaph.engines.SharedHeap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -29,8 +29,8 @@ final class Staging implements AutoCloseable {
 
   private static final SharedHeap BINS = new SharedHeap(8, 512 << 10, BIN_BYTES << BIN_BITS);
 
-private final SharedHeap.Share heap = BINS.join();
-private final Table table;
+  private final SharedHeap.Share heap = BINS.join();
+  private final Table table;
   private final EncodedBatch adding;
   private final List<Bin> bins = Stream.generate(Bin::new).limit(1 << BIN_BITS).toList();
 
@@ -197,15 +197,15 @@ private final Table table;
   }
 
   private int binBytes() {
-return (int) (heap.bytes() >> BIN_BITS);
-}
+    return (int) (heap.bytes() >> BIN_BITS);
+  }
 
-@Override
-public void close() {
-heap.close();
-}
+  @Override
+  public void close() {
+    heap.close();
+  }
 
-private Bin binOf(long hash) {
+  private Bin binOf(long hash) {
     return bins.get((int) (hash >>> (Long.SIZE - BIN_BITS)));
   }
 }

@@ -9,7 +9,6 @@ import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
@@ -18,7 +17,6 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.WriteOptions;
 
@@ -29,7 +27,6 @@ import org.rocksdb.WriteOptions;
  */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  
 
   /** Small, because an insert costs what its walk through the skip list misses in the cache. */
   private static final long MEMTABLE_BYTES = 16 * MIB;
@@ -72,7 +69,7 @@ final class Tuning implements AutoCloseable {
           .setDelayedWriteRate(16 * MIB)
           .setSstFileManager(pace.trash)
           .setWriteBufferManager(RocksMemory.MEMTABLES)
-.setAtomicFlush(true)
+          .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
           // A read that waits its turn to write out staged rows would spin meanwhile.
@@ -189,6 +186,6 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     owned.forEach(AbstractNativeReference::close);
-memory.close();
+    memory.close();
   }
 }

@@ -18,8 +18,6 @@ final class Buffer {
   /** A segment pays for each distinct word once, and large segments are seldom merged. */
   static final int MAX_DOCUMENTS = 1 << 18;
 
-  
-
   /** The bytes that a distinct word takes in the two dictionaries. */
   private static final int TERM_BYTES = 64;
 

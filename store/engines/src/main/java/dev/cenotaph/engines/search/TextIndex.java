@@ -1,5 +1,4 @@
 package dev.cenotaph.engines.search;
-import dev.cenotaph.engines.SharedHeap;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -10,6 +9,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.SharedHeap;
 import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -54,15 +54,16 @@ final class TextIndex implements Closeable {
   private static final int REPLACED_AT_ONCE = 1 << 16;
 
   /** Two buffers and the making of a segment take several times a share. */
-private static final SharedHeap BUFFERS = new SharedHeap(8, 256 << 10, Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32));
+  private static final SharedHeap BUFFERS =
+      new SharedHeap(8, 256 << 10, Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32));
 
-private final Analyzer analyzer = new StandardAnalyzer();
+  private final Analyzer analyzer = new StandardAnalyzer();
   private final Words words = new Words(analyzer);
   private final SegmentBuilder builder = new SegmentBuilder();
   private final Scratch scratch = new Scratch();
   private final LuceneIndex index;
   private final long queryBytes;
-private final SharedHeap.Share heap;
+  private final SharedHeap.Share heap;
   private final ThreadLoop thread = new ThreadLoop("search-indexer");
 
   /**
@@ -71,8 +72,8 @@ private final SharedHeap.Share heap;
   private final AtomicInteger queries = new AtomicInteger();
 
   // All guarded by this.
-  
-private Buffer open = new Buffer();
+
+  private Buffer open = new Buffer();
   private Buffer sealed = new Buffer();
   private CompletableFuture<Void> openIndexed = new CompletableFuture<>();
   private CompletableFuture<Void> sealedIndexed = CompletableFuture.completedFuture(null);
@@ -90,7 +91,7 @@ private Buffer open = new Buffer();
   TextIndex(Path folder, long queryBytes) throws IOException {
     this.queryBytes = queryBytes;
     index = new LuceneIndex(folder);
-heap = BUFFERS.join();
+    heap = BUFFERS.join();
   }
 
   /**
@@ -221,7 +222,8 @@ heap = BUFFERS.join();
       closed = true;
     }
     thread.close();
-    try (analyzer; heap) {
+    try (analyzer;
+        heap) {
       index.close();
     }
   }

@@ -1,5 +1,4 @@
 package dev.cenotaph.engines.appendlog;
-import dev.cenotaph.engines.SharedHeap;
 
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
@@ -16,6 +15,7 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.SharedHeap;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
@@ -59,7 +59,8 @@ class AppendLogEngineTest extends RowEngineContract {
 
   @Test
   void aSegmentIsSealedWhenItsIndexHasItsShareOfTheHeap() throws IOException {
-    List<SharedHeap.Share> others = Stream.generate(SegmentFolder.INDEXES::join).limit(10_000).toList();
+    List<SharedHeap.Share> others =
+        Stream.generate(SegmentFolder.INDEXES::join).limit(10_000).toList();
     try (RowEngine log = openForManyRows(root)) {
       for (List<Integer> batch :
           Lists.partition(IntStream.rangeClosed(1, 60_000).boxed().toList(), 1000)) {

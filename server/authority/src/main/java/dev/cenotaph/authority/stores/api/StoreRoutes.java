@@ -1,5 +1,4 @@
 package dev.cenotaph.authority.stores.api;
-import dev.cenotaph.protocol.levels.Levels;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
@@ -26,6 +25,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreJoin;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -135,8 +135,11 @@ public final class StoreRoutes {
                   .filter(p -> p.kind() == spec.kind() && p.shards() == spec.shards())
                   .isPresent(),
           "A replica needs a primary in service, of the same kind and number of shards");
-checkArgument(spec.nodes() == 0 || Calls.await(authority.controls().read(view -> view.controls().level())) >= Levels.OF_0_6,
-"A replica needs one node for each shard until \"cenotaph upgrade\" has run");
+      checkArgument(
+          spec.nodes() == 0
+              || Calls.await(authority.controls().read(view -> view.controls().level()))
+                  >= Levels.OF_0_6,
+          "A replica needs one node for each shard until \"cenotaph upgrade\" has run");
     }
     ClusterMap map =
         new ClusterMap(
