@@ -1,6 +1,5 @@
 package dev.cenotaph.participant.barrier;
 
-import com.google.common.collect.Lists;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
@@ -8,7 +7,6 @@ import dev.cenotaph.participant.StampClock;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
-import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -16,20 +14,16 @@ import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SyncedMark;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The quorum barrier, which keeps the node's copy of the fence log fresh. Gate loop only.
  *
- * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. A {@link
- * Relay}'s answer passes a round by itself if a majority has endorsed it ({@link RelayProof}).
- * Nothing here depends on a clock for safety: time decides only when a round leaves ({@link
- * BarrierTimer}) and who gets it ({@link BarrierRouter}).
+ * <p>Barriers go out in numbered rounds, and a {@link Quorum} says when one has passed. Nothing
+ * here depends on a clock for safety: time decides only when a round leaves ({@link BarrierTimer})
+ * and who gets it ({@link BarrierRouter}).
  */
 public final class Barrier {
   /** What a barrier tells its owner. */
@@ -67,18 +61,14 @@ public final class Barrier {
   private final Listener listener;
   private final Quorum quorum;
   private final BarrierTimer timer;
-  private final Riders riders = new Riders();
+
   private final MarkCarrier marks;
   private BarrierRouter router;
-  private @Nullable RelayProof proof;
+
   private long membersVersion;
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
 
-  /** The highest at which a member has called this incarnation current. */
-  private long roster;
-
-  private Set<String> storesInService = Set.of();
   private long sent;
   private long passed;
 
@@ -119,10 +109,8 @@ public final class Barrier {
 
   private void chooseRoutes() {
     membersVersion = link.membersVersion();
-    proof = link.hasRelay() ? new RelayProof(link.members()) : null;
 
-    router =
-        new BarrierRouter(loop, link, new MemberRoute(link, quorum, fetches, wake), proof != null);
+    router = new BarrierRouter(loop, new MemberRoute(link, quorum, fetches, wake));
   }
 
   public void begin(Incarnation from) {
@@ -194,18 +182,6 @@ public final class Barrier {
     return directives;
   }
 
-  /** Other nodes' requests, which every round carries until they are taken out. */
-  Riders riders() {
-    return riders;
-  }
-
-  /**
-   * Whether a node's store was in service under the newest roster. Its name ends with its shard.
-   */
-  boolean inService(String node) {
-    return storesInService.contains(node.substring(0, Math.max(0, node.lastIndexOf('-'))));
-  }
-
   /** Any thread may call. */
   public MarkCarrier marks() {
     return marks;
@@ -253,7 +229,7 @@ public final class Barrier {
     if (membersVersion != link.membersVersion()) {
       eraRound = nextRound();
       quorum.regroup(link.members());
-      riders.forgetEndorsements();
+
       marks.forgetAnswers();
       chooseRoutes();
       timer.want(loop.nanos());
@@ -305,20 +281,16 @@ public final class Barrier {
             .setFrom(from)
             .setPosition(fences.position())
             .setDirectivesVersion(directives.getVersion())
-            .setRoster(roster)
             .setMembersVersion(membersVersion)
             .setShardVersion(listener.shardVersion())
             .setWantsClock(followsMajority)
             .setMaxFences(MemberRoute.FEW_FENCES);
-    if (proof != null) {
-      request.setNonce(proof.nonce(sent));
-    }
-    riders.board(request);
+
     if (marks.board(request)) {
       router.sendNextToAll();
     }
     lease.sending(request);
-    router.send(request.build(), isHedge, lease.lengthMs() > 0);
+    router.send(request.build(), isHedge);
     // This sets the timer for the round's hedge.
     sendIfDue();
   }
@@ -345,10 +317,7 @@ public final class Barrier {
     if (reply.getRound() < eraRound) {
       return;
     }
-    if (number == link.members()) {
-      receiveRelayed(reply);
-      return;
-    }
+
     if (reply.hasMembers()) {
       link.follow(reply.getMembers());
       request();
@@ -375,13 +344,7 @@ public final class Barrier {
   private void receiveCurrent(int number, BarrierReply reply) {
     router.memberAnswered(number, reply.getRound());
     marks.heard(number, reply);
-    if (proof != null) {
-      proof.learn(number, reply);
-    }
-    if (reply.getRoster() > roster) {
-      roster = reply.getRoster();
-      storesInService = Set.copyOf(reply.getStoresInServiceList());
-    }
+
     long applied = followsMajority ? appliedByMajority() : 0;
     long held = fences.position();
     boolean agrees = absorb(fences, reply, listener::fetched);
@@ -390,7 +353,7 @@ public final class Barrier {
     if (!agrees) {
       return;
     }
-    riders.endorsed(number, reply);
+
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
       if (directives.hasLease() && lease.obey(directives.getLease())) {
@@ -425,34 +388,6 @@ public final class Barrier {
       // This takes back the round's hedge.
       sendIfDue();
     }
-  }
-
-  private void receiveRelayed(BarrierReply reply) {
-    if (proof == null || !proof.holds(reply)) {
-      // The relay counts as silent, so the round is hedged, and that brings any new key.
-      return;
-    }
-    List<Endorsement> endorsed = reply.getEndorsementsList();
-    if (endorsed.stream().anyMatch(one -> one.getRoster() > roster)) {
-      // A node was replaced or retired, or a token revoked. Only the authority can say which.
-      router.relayAnswered(reply.getRound());
-      requestOfAll();
-    } else if (absorbEndorsed(reply)) {
-      router.relayAnswered(reply.getRound());
-      pass(reply.getRound());
-      router.passedByRelay(passed);
-      listener.advanced();
-      marks.commits().heardRelayed(reply);
-      marks.settle();
-    }
-  }
-
-  /** Takes only fences that lead to an endorsed head. Returns whether the node has every head. */
-  private boolean absorbEndorsed(BarrierReply reply) {
-    List<LogHead> heads = Lists.transform(reply.getEndorsementsList(), Endorsement::getHead);
-    LogHead last = Collections.max(heads, Comparator.comparingLong(LogHead::getPosition));
-    return absorb(fences, reply.toBuilder().setThrough(last).build(), listener::fetched)
-        && heads.stream().allMatch(head -> fences.headAt(head.getPosition()).equals(head));
   }
 
   private void pass(long round) {

@@ -4,7 +4,6 @@ import dev.cenotaph.core.Patience;
 import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
-import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.SyncedMark;
 import java.time.Duration;
@@ -102,13 +101,6 @@ public final class CommitNews {
   /** Whether the members that have yet to sync this round's mark will say when they have. */
   boolean awaitsNotices(long round) {
     return askAfterRound < round;
-  }
-
-  void heardRelayed(BarrierReply reply) {
-    askAfterRound = Math.max(askAfterRound, reply.getRound());
-    for (Endorsement one : reply.getEndorsementsList()) {
-      count(one.getMember(), reply.getRound(), one.hasSyncedOnlyTo() ? one.getSyncedOnlyTo() : ALL);
-    }
   }
 
   private void count(int member, long round, long offset) {
