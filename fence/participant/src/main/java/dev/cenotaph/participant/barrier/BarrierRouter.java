@@ -1,19 +1,16 @@
 package dev.cenotaph.participant.barrier;
 
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import java.time.Duration;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each of a {@link Barrier}'s rounds to the quickest majority of the authority, or to every member. Any choice is safe, so this decides only what a round costs. Gate
- * loop only.
+ * Sends each of a {@link Barrier}'s rounds to the quickest majority of the authority, or to every
+ * member. Any choice is safe, so this decides only what a round costs. Gate loop only.
  *
- * <p>Messages are the cost, so a round normally takes the cheap route. If it is slow to
- * pass, it is <em>hedged</em>: another round follows that goes to every member.
+ * <p>Messages are the cost, so a round normally takes the cheap route. If it is slow to pass, it is
+ * <em>hedged</em>: another round follows that goes to every member.
  */
 final class BarrierRouter {
   static final long RESEND_NANOS = Duration.ofMillis(40).toNanos();
@@ -21,21 +18,19 @@ final class BarrierRouter {
   private static final long RESTING_HEARTBEAT_NANOS = Duration.ofMillis(1900).toNanos();
 
   private final Loop loop;
-  
+
   private final MemberRoute members;
   private final HedgeTimer hedgeTimer = new HedgeTimer();
   private boolean nextGoesToAll = true;
-  
+
   private long sentAt;
 
   /** The last round that went to every member. */
   private long sentToAll;
 
-  
-
   BarrierRouter(Loop loop, MemberRoute members) {
     this.loop = loop;
-    
+
     this.members = members;
     sentAt = loop.nanos();
   }
@@ -61,22 +56,20 @@ final class BarrierRouter {
   }
 
   void send(BarrierRequest request, boolean isHedge) {
-sentAt = loop.nanos();
-boolean toAll = nextGoesToAll || isHedge || hedgeTimer.isLate(sentAt);
-nextGoesToAll = false;
-hedgeTimer.sent(request.getRound(), sentAt);
-if (toAll) {
-sentToAll = request.getRound();
-}
+    sentAt = loop.nanos();
+    boolean toAll = nextGoesToAll || isHedge || hedgeTimer.isLate(sentAt);
+    nextGoesToAll = false;
+    hedgeTimer.sent(request.getRound(), sentAt);
+    if (toAll) {
+      sentToAll = request.getRound();
+    }
 
-members.ask(request, toAll, sentAt);
-}
+    members.ask(request, toAll, sentAt);
+  }
 
   void memberAnswered(int member, long round) {
     members.answered(member, round);
   }
-
-  
 
   /** The members' answers have passed every round after {@code before}, up to {@code passed}. */
   void passedByMajority(long before, long passed) {
@@ -85,8 +78,6 @@ members.ask(request, toAll, sentAt);
       members.chooseQuickest(sentToAll);
     }
   }
-
-  
 
   /** See {@link MemberRoute#busyWith}. */
   boolean busyWith(long lackingFences) {

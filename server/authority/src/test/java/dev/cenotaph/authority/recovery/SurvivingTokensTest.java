@@ -165,7 +165,6 @@ class SurvivingTokensTest {
             null,
             null,
             List.of(),
-            null,
             "secret");
     List.of("dpo", "leaver", "third").forEach(this::create);
     List<Image> images = found.backup(history).images;
