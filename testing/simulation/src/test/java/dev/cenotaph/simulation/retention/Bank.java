@@ -57,7 +57,7 @@ final class Bank extends Host {
 
   @Override
   protected void boot(SimProcess fresh) {
-    SimLink link = new SimLink(world.network(), fresh.loop("network"), authorities, null);
+    SimLink link = new SimLink(world.network(), fresh.loop("network"), authorities);
     Environment env =
         new Environment(
             fresh::loop,

@@ -78,7 +78,7 @@ public final class AgentHost extends Host {
   protected void boot(SimProcess fresh) {
     participant = null;
     SimLoop inbox = fresh.loop("network");
-    SimLink link = new SimLink(world.network(), inbox, authorities, null);
+    SimLink link = new SimLink(world.network(), inbox, authorities);
     inbox.execute(
         () -> {
           connection = database.new Connection();
