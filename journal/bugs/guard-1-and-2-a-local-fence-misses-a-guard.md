@@ -6,9 +6,9 @@ An independent tester broke the first promise in two ways. Both are fixed.
 
 Java's `Service.read(Connection, ...)`, which Spring's `Fence.read` calls, took the guard from the caller's snapshot. A transaction that began before an erasure still read the subject's rows after it was complete.
 
-Now a read goes by the guard only where it is sure to see the latest commit: in autocommit mode, or on PostgreSQL at `READ COMMITTED`. Any other asks the gate, and so fails while the hubs are down. MySQL's drivers give only the session's isolation level, so every transaction there asks. Python and TypeScript always read in a new transaction.
+Now a read goes by the guard only where it is sure to see the latest commit: in autocommit mode, or on PostgreSQL at `READ COMMITTED`. Any other asks the gate. MySQL's drivers give only the session's isolation level, so every transaction there asks. Python and TypeScript always read in a new transaction.
 
-Two other ways were rejected on paper. A second connection deadlocks a pool whose connections are all in such reads. A locking read holds up sweeps, and in MySQL locks the gap of a missing guard.
+That made such reads fail in an outage. A second connection would deadlock a pool whose connections are all in such reads. A locking read holds up sweeps, so it is now the way only when no hub answers within a second. It makes a missing guard as a write does, since two transactions that lock its gap and then write would deadlock. Only a read-only one locks the gap. `aReadInATransactionNeedsNoHubAndSeesPastItsSnapshot` runs on each server and level.
 
 `GuardRacesTest.aSnapshotFromBeforeTheSweepShowsNothing` failed at `REPEATABLE READ` on all three servers, and at `SERIALIZABLE` on PostgreSQL.
 

@@ -42,6 +42,14 @@ final class Guards {
       """
           .formatted(Dialect.MYSQL.server(), EPOCH);
 
+  /** A read-only transaction cannot make a missing guard, so it locks the gap. */
+  private static final String LATEST_IN_MYSQL =
+      """
+      SELECT g.generation, e.generation, %s FROM cenotaph_guard e
+      LEFT JOIN cenotaph_guard g ON g.subject = ? WHERE e.subject = '%s' LOCK IN SHARE MODE
+      """
+          .formatted(Dialect.MYSQL.server(), EPOCH);
+
   private static final int MOST_KNOWN = 100_000;
 
   /**
@@ -131,6 +139,21 @@ final class Guards {
       return lockStanding(tx, subject);
     }
     return found.get(0);
+  }
+
+  /**
+   * The guard as it is now, whatever the transaction's snapshot, which takes a lock. Null in a
+   * read-only transaction of PostgreSQL's, which can take none.
+   */
+  @Nullable Standing latest(Connection tx, String subject) throws SQLException {
+    if (!tx.isReadOnly()) {
+      return share(tx, subject);
+    }
+    return dialect == Dialect.MYSQL
+        ? Database.query(tx, Standing::of, LATEST_IN_MYSQL, subject).stream()
+            .findFirst()
+            .orElse(null)
+        : null;
   }
 
   /** The transaction must have locked it. */

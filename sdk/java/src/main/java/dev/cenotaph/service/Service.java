@@ -140,12 +140,25 @@ public final class Service implements AutoCloseable {
 
   /**
    * The same on the caller's connection, which need not be in a transaction. One that may have a
-   * snapshot from before an erasure asks the gate, even with a local fence.
+   * snapshot from before an erasure asks the gate, even with a local fence. If no hub answers
+   * within a second, it then locks the guard as a write does.
    */
   public <R> Reading<R> read(Connection tx, String subject, Work<@Nullable R> query)
       throws SQLException {
-    boolean byGuard = isLocal() && rows.database().dialect().readsLatest(tx);
-    return read(tx, subject, byGuard ? null : hubs.read(Claim.checked(subject)), query);
+    Claim.checked(subject);
+    if (!isLocal()) {
+      return read(tx, subject, hubs.read(subject), query);
+    }
+    if (rows.database().dialect().readsLatest(tx)) {
+      return read(tx, subject, null, query);
+    }
+    // The lock would hold up the subject's erasure, so it is taken only when no hub answers.
+    HubGate.Reading judged = hubs.readAtOnce(subject).orElse(null);
+    if (judged == null) {
+      Guards.Standing trust = local.trust();
+      judged = byGuard(subject, trust, rows.guards().latest(tx, subject));
+    }
+    return read(tx, subject, judged, query);
   }
 
   /** Says that a reopened subject's rows are all new, though some were not fenced. */
@@ -195,8 +208,12 @@ public final class Service implements AutoCloseable {
 
   private HubGate.Reading byGuard(Connection tx, String subject) throws SQLException {
     Guards.Standing trust = local.trust();
-    Guards.Standing now = rows.guards().standing(tx, subject);
-    if (trust == null || !now.continues(trust)) {
+    return byGuard(subject, trust, rows.guards().standing(tx, subject));
+  }
+
+  private HubGate.Reading byGuard(
+      String subject, Guards.@Nullable Standing trust, Guards.@Nullable Standing now) {
+    if (trust == null || now == null || !now.continues(trust)) {
       return hubs.read(subject);
     }
     var guarded = new HubGate.Reading(now.guard(), Claim.isTombstone(now.guard()), false);

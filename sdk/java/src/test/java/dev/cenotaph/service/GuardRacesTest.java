@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,6 +143,42 @@ class GuardRacesTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("everyLevel")
+  @Execution(ExecutionMode.CONCURRENT)
+  void aReadInATransactionNeedsNoHubAndSeesPastItsSnapshot(Server server, String level)
+      throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port());
+        Connection tx = shop.pool.getConnection()) {
+      shop.turnLocal();
+      shop.write("bo", 1);
+      gate.down = true;
+      tx.setAutoCommit(false);
+      boolean mySql = server != Server.POSTGRESQL;
+      for (boolean readOnly : mySql ? List.of(false, true) : List.of(false)) {
+        tx.setReadOnly(readOnly);
+        shop.write("known" + readOnly, 1);
+        for (String erased : List.of("known" + readOnly, "unguarded" + readOnly)) {
+          begin(tx, level);
+          assertThat(shop.erase(0, erased)).isTrue();
+          assertThat(shop.service.read(tx, "bo", same -> "rows").value()).isEqualTo("rows");
+          try {
+            assertThat(shop.service.read(tx, erased, same -> "rows"))
+                .isEqualTo(new Reading<>(2, true, null));
+          } catch (SQLException e) {
+            assertThat(isConflict(e)).as("%s", e).isTrue();
+          }
+          assertThat(shop.service.isLocal()).isTrue();
+          tx.rollback();
+        }
+        assertThat(shop.service.read(tx, "new" + readOnly, same -> "rows").value())
+            .isEqualTo("rows");
+        tx.rollback();
+      }
+    }
+  }
+
   @Test
   void aConnectionWithNoSnapshotNeedsNoHub() throws Exception {
     try (OpenGate gate = new OpenGate();
@@ -203,7 +240,9 @@ class GuardRacesTest {
 
   /** The caller has read something before it comes to the fence. */
   private static void begin(Connection tx, String level) throws SQLException {
-    Database.update(tx, "SET TRANSACTION ISOLATION LEVEL " + level);
+    try (Statement statement = tx.createStatement()) {
+      statement.execute("SET TRANSACTION ISOLATION LEVEL " + level);
+    }
     Database.query(tx, row -> true, "SELECT count(*) FROM ledger");
   }
 
