@@ -20,8 +20,7 @@ The hub remembers only dates within the next hour, since its patrol counts every
 
 A hold on kept rows is flagged. A recovery ends the holds of a subject whose tombstone it finds, which would have ended exactly these.
 
-PostgreSQL is not done. There a due row is also waited for by triggers and by the handling of shared rows, so sparing it in the sweep alone could stall other subjects' writes. A hold is refused, and says which tables it could not save.
-The likely way is to make a held owner's due date infinite in SQL, so that all of these agree.
+PostgreSQL's agent asks the same question, but [a row's date itself waits for the answer](bugs/holds-1-no-hold-on-postgresqls-kept-rows.md).
 
 ## The record
 

@@ -1,7 +1,26 @@
-# A hold cannot save the rows that PostgreSQL keeps
+# A hold could not save the rows that PostgreSQL keeps
 
-Open. `StoreReportsTest.anErasureSaysWhatIsKeptAndCompletesByItself` pins the refusal for a store with an agent, and must change when this is mended.
+A legal hold on an erased subject was refused while a store with an agent kept its rows, and they were deleted on schedule. Only a hub asked the authority before it deleted a kept row.
 
-A legal hold on an erased subject is refused while such a store keeps its rows, and they are deleted on schedule. The refusal names the tables. Only a hub asks the authority before it deletes a kept row.
+## Options
 
-[Retention](../retention-and-reports.md#kept-rows) says why sparing them in the sweep is not enough, and what the likely way is.
+A due row is not only the sweep's. The clearing of shared rows, a co-owner's sweep, a cascade and the guard against `TRUNCATE` all go by its date.
+
+| Option | Verdict |
+|---|---|
+| Skip a held erasure's sweep | Rejected on paper. The others would still take the row. |
+| Write each hold into the database | Rejected on paper. A row falls due before a paused or cut-off agent has heard of the hold. |
+| A table of releases | It needs a new format, which closes the database for a while. |
+| **A row with a reminder is not due until the authority has said that there is no hold** | Chosen. One function wraps the date that all of these use, and the answer is saved as a negative reminder. |
+
+The node asks before it sweeps an erasure that has a reminder or was confirmed (`HoldCheck`). The second covers a restore from before the erasure. Any other retaining engine's sweep fails under a hold, unless it says how to spare the rows.
+
+## Costs
+
+- A due row stays while its store is paused or cut off. If it is shared, its live owner goes on seeing it whole. Before, the agent cleared it with no sweep.
+- A held erasure is swept again after 2 s, and then at doubling intervals of up to 256 s. Its `until` is the next of those times. Those sweeps owe no purge.
+- A restore from before the erasure is not asked about if the store's confirmation is withdrawn or in doubt at that moment, so it can lose held rows that are past their date.
+
+## Tests
+
+`PostgresTest.holdKeptRows` has a real agent and authority. `KeptLedgerTest` has the engine's two cases, and `StoreReportsTest` an engine that cannot spare rows. `SharedRowGuardTest.norIfItFallsDueAfterTheSweep` and `OwedRowsTest.soIsOneWhoseParentDoes` now give the authority's answer before they expect the row to go.

@@ -27,6 +27,32 @@ public interface RetainingEngine extends Engine {
   /** The erasures with the earliest {@code limit} reminders that are due by a time. */
   Positions due(long throughMs, int limit) throws IOException;
 
+  /** Whether it asks the authority by itself, so that its node need not. Any thread may call. */
+  default boolean asksAboutHolds() {
+    return false;
+  }
+
+  /**
+   * The erasures about whose legal holds the node asks before it sweeps.
+   *
+   * @param sweeping all that it is about to sweep
+   * @param confirmed those of them that the store has confirmed before
+   */
+  default Positions mayExpire(Positions sweeping, Positions confirmed) throws IOException {
+    return confirmed;
+  }
+
+  /**
+   * Gives the authority's answer about {@link #mayExpire}, by each erasure's position. The kept
+   * rows of the {@code held} ones must stay, and an inspection must say that they fall due when the
+   * node should ask again. By default the sweep fails instead, which saves the rows too.
+   */
+  default void heedHolds(Map<Long, Fence> asked, Positions held) throws IOException {
+    if (!held.isEmpty() && !due(Long.MAX_VALUE, Integer.MAX_VALUE).intersect(held).isEmpty()) {
+      throw new IOException("A legal hold is on its kept rows, which this store cannot spare");
+    }
+  }
+
   /**
    * Gives the authority's time, in epoch milliseconds, of some tombstones for which rows are kept.
    * An engine that counts from the erasure may have taken a later time for it, as after a restore.

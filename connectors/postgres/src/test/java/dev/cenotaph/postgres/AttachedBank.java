@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.agent.PostgresStore;
@@ -297,5 +298,11 @@ public abstract class AttachedBank {
         .isInstanceOfSatisfying(
             SQLException.class,
             e -> assertThat(e.getSQLState()).as("%s: %s", statement, e).isEqualTo(state));
+  }
+
+  /** The authority's answer about the subject of the log's first fence. */
+  protected void heedHolds(String subject, boolean held) throws Exception {
+    Fence erasure = Fence.newBuilder().setSubject(subject).setGeneration(2).build();
+    store.engine().heedHolds(Map.of(1L, erasure), held ? Positions.of(1) : Positions.NONE);
   }
 }

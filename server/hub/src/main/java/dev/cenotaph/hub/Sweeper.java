@@ -167,6 +167,12 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     return keptRows.due(limit).plus(expiries.due(limit));
   }
 
+  /** Only {@link #expire} deletes kept rows. */
+  @Override
+  public boolean asksAboutHolds() {
+    return true;
+  }
+
   Expiries expiries() {
     return expiries;
   }

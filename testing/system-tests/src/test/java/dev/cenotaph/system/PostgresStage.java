@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +85,15 @@ final class PostgresStage implements AutoCloseable {
     PostgresConfig was = PostgresConfig.read(file(BANK));
     attach(
         BANK, new PostgresConfig(was.url(), was.tables(), was.impersonal(), List.of(object), true));
+    awaitOpen();
+  }
+
+  /** Attaches again, with one more table, whose rule is given as JSON. */
+  void add(String rule) throws IOException {
+    PostgresConfig was = PostgresConfig.read(file(BANK));
+    List<PostgresConfig.Listed> tables = new ArrayList<>(was.tables());
+    tables.add(Json.MAPPER.readValue(rule, PostgresConfig.Listed.class));
+    attach(BANK, new PostgresConfig(was.url(), tables, was.impersonal(), null, true));
     awaitOpen();
   }
 

@@ -12,6 +12,7 @@ import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class PostgresTest {
 
       String id = eraseBeneathAnOpenTransaction(stage, app);
       patrolAndPurge(stage, id);
+      holdKeptRows(stage, app);
       confirmNothingWhileBroken(stage);
       closeWhenTheAgentDies(stage, app);
     }
@@ -80,6 +82,40 @@ class PostgresTest {
 
     cluster.operate("POST", "/v1/purge", Map.of());
     soon().until(() -> cluster.erasure(id).at("/stores/bank/purged_at").isTextual());
+  }
+
+  private static void holdKeptRows(PostgresStage stage, Connection app) throws Exception {
+    TestCluster cluster = stage.cluster;
+    stage.server.sql(
+        "CREATE TABLE checks (customer text, at timestamptz); GRANT ALL ON checks TO app");
+    stage.add(
+        """
+        {"name": "public.checks", "subject": "customer", "keep": {"for": "1 hour", "from": "at", "why": "AML"}}""");
+    sql(app, "INSERT INTO checks VALUES ('held', now()), ('free', now())");
+    String held = cluster.erase("held");
+    String free = cluster.erase("free");
+    for (String id : List.of(held, free)) {
+      soon().until(() -> cluster.erasure(id).get("state").asText().equals("settled"));
+    }
+    Map<String, String> order = Map.of("subject", "held", "reason", "A court");
+    String hold = cluster.operate("POST", "/v1/holds", order).expect(201).text("id");
+    String until = cluster.erasure(held).at("/retained/0/until").asText();
+
+    // The hour passes while the agent is down.
+    stage.killAgent();
+    stage.server.sql(
+        """
+        BEGIN; SELECT cenotaph_private.hush(); UPDATE checks SET at = now() - interval '1 hour';
+        UPDATE cenotaph.reminder SET due_ms = cenotaph.now_ms(); COMMIT""");
+    stage.startAgent();
+    cluster.awaitComplete(free);
+    soon().until(() -> !cluster.erasure(held).at("/retained/0/until").asText().equals(until));
+    assertThat(stage.server.sql("SELECT customer FROM checks")).containsExactly("held");
+    assertThat(cluster.erasure(held).get("state").asText()).isEqualTo("settled");
+
+    cluster.operate("POST", "/v1/holds/" + hold + "/lift", Map.of()).expect(200);
+    cluster.awaitComplete(held);
+    assertThat(stage.server.sql("SELECT customer FROM checks")).isEmpty();
   }
 
   private static void confirmNothingWhileBroken(PostgresStage stage) throws Exception {

@@ -102,8 +102,6 @@ class StoreReportsTest {
     assertThat(get("/v1/erasures?state=settled").findValuesAsText("subject")).contains("ann");
     assertThat(get("/v1/erasures?state=partial").findValuesAsText("subject")).doesNotContain("ann");
     assertThat(get("/v1/erasures/counts").get("retained").asLong()).isOne();
-    // The open bug holds-1: this should save the row.
-    assertThat(cli(4, "hold", "place", "ann", "--reason", "A court")).contains("bank (checks)");
     assertThat(cli(7, "recheck", "ann")).contains("kept until they fall due");
     assertThat(cluster.count(NODE, "ann")).isOne();
     assertThat(verify(id))
@@ -121,12 +119,18 @@ class StoreReportsTest {
     try (CenotaphClient client = cluster.client(cluster.tokens.operator())) {
       CompletableFuture<Void> complete = client.authority().awaitComplete(Long.parseLong(id));
       client.authority().awaitSettled(Long.parseLong(id)).get(2, MINUTES);
+      Map<String, String> order = Map.of("subject", "ann", "reason", "A court");
+      String hold = cluster.operate("POST", "/v1/holds", order).expect(201).text("id");
       agent.kill();
       assertThat(complete).isNotDone();
       // The years pass while the agent is down.
       bank.put(CHECKS, "ann", 1000);
       bank.remind(Map.of(Long.parseLong(id), 1000L));
       agent.start();
+      // This engine cannot spare rows, so its sweep fails for as long as the hold lasts.
+      soon().until(() -> get("/v1/erasures/" + id).toString().contains("A legal hold is on"));
+      assertThat(bank.has(CHECKS, "ann")).isTrue();
+      cluster.operate("POST", "/v1/holds/" + hold + "/lift", Map.of()).expect(200);
       complete.get(2, MINUTES);
     }
     assertThat(bank.has(CHECKS, "ann")).isFalse();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.RecordFile;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.StoredIds;
 import dev.cenotaph.postgres.sweep.Targets;
@@ -48,6 +49,12 @@ final class ErasureRecord implements Closeable {
       FROM unnest(?::text[], ?::bigint[], ?::bigint[]) given (subject, generation, ms)
       WHERE e.subject = given.subject COLLATE "C" AND e.generation = given.generation
         AND e.at > to_timestamp(ms / 1000.0) + '1 minute' RETURNING 1""";
+
+  private static final String PLACE =
+      """
+      UPDATE cenotaph.erasure e SET position = given.position
+      FROM unnest(?::text[], ?::bigint[], ?::bigint[]) given (subject, generation, position)
+      WHERE e.subject = given.subject COLLATE "C" AND e.generation = given.generation AND e.position <> given.position""";
 
   private static final String KEEPS_ROWS =
       "SELECT EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')";
@@ -147,6 +154,26 @@ final class ErasureRecord implements Closeable {
       targets.run(sql, NOTE_ERASURES);
     }
     add(sql);
+    return true;
+  }
+
+  /**
+   * Gives these erasures their places in the log, by which a row finds its reminder. A fence's
+   * position is another after a reopening, or after a recovery that has reordered the log.
+   */
+  boolean place(Sql sql, Map<Long, Fence> erasures) throws SQLException, IOException {
+    Targets targets =
+        Targets.of(
+            erasures.values().stream()
+                .map(fence -> new Target(fence.getSubject(), fence.getGeneration() - 1))
+                .toList());
+    note(sql, targets);
+    sql.followIndexes();
+    sql.run(
+        PLACE,
+        StoredIds.of(sql).stored(targets.subjects()),
+        erasures.values().stream().mapToLong(Fence::getGeneration).toArray(),
+        erasures.keySet().toArray(Long[]::new));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.agent;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
@@ -82,6 +83,22 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
 
   private static final String DUE =
       "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
+
+  /** A row waits for all its erased owners, so the others that are due are asked about too. */
+  private static final String MAY_EXPIRE =
+      """
+      SELECT position FROM cenotaph.reminder WHERE position = ANY (?::bigint[])
+      UNION (SELECT position FROM cenotaph.reminder WHERE due_ms BETWEEN 0 AND (SELECT cenotaph.now_ms())
+        ORDER BY due_ms LIMIT 4096)""";
+
+  /** See {@code unless_held} in owners.sql. A restore may have taken a held one's reminder. */
+  private static final String HEED_HOLDS =
+      """
+      MERGE INTO cenotaph.reminder r USING (SELECT position, position = ANY (?::bigint[]) AS held,
+          ceil(extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms
+        FROM unnest(?::bigint[]) position) word ON r.position = word.position
+      WHEN MATCHED THEN UPDATE SET due_ms = CASE WHEN held THEN ms ELSE -ms END
+      WHEN NOT MATCHED AND held THEN INSERT VALUES (word.position, ms)""";
 
   private static final Duration MOST_CONCEALING = Duration.ofSeconds(10);
 
@@ -218,6 +235,31 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
     Object positions = dueAtMsByPosition.keySet().toArray(Long[]::new);
     Object times = dueAtMsByPosition.values().toArray(Long[]::new);
     link.holding(REMINDERS, sql -> sql.texts(REMIND, positions, times));
+  }
+
+  @Override
+  public Positions mayExpire(Positions sweeping, Positions confirmed) throws IOException {
+    Object positions = sweeping.stream().toArray();
+    List<Long> reminded =
+        link.holding(
+            REMINDERS,
+            sql -> {
+              sql.followIndexes();
+              return sql.list(MAY_EXPIRE, row -> row.getLong(1), positions);
+            });
+    return Positions.of(Longs.toArray(reminded)).plus(confirmed);
+  }
+
+  @Override
+  public void heedHolds(Map<Long, Fence> asked, Positions held) throws IOException {
+    link.acrossTables(sql -> record.place(sql, asked));
+    link.holding(
+        REMINDERS,
+        sql -> {
+          sql.followIndexes();
+          sql.run(HEED_HOLDS, held.stream().toArray(), Longs.toArray(asked.keySet()));
+          return true;
+        });
   }
 
   @Override

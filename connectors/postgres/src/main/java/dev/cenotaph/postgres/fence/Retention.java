@@ -128,8 +128,12 @@ public final class Retention {
     }
     starts.add("now()");
     // The bounds keep an infinite date from becoming no time at all.
-    return "(least(greatest(coalesce(%s), '1900-01-01Z'), '8000-01-01Z') + %s::interval)"
-        .formatted(String.join(", ", starts), Quote.text(keep.period()));
+    String due =
+        "(least(greatest(coalesce(%s), '1900-01-01Z'), '8000-01-01Z') + %s::interval)"
+            .formatted(String.join(", ", starts), Quote.text(keep.period()));
+    return doomed == null
+        ? "cenotaph_private.unless_held(" + due + ", " + Owners.of(table, row) + ")"
+        : due;
   }
 
   private String descent(PersonalTable table, String row) {

@@ -256,6 +256,7 @@ class OwedRowsTest extends AttachedBank {
     store.engine().refuseUnconcealed();
     assertThat(sql(app, "SELECT body FROM pages")).containsExactly("Bo");
     server.sql(FALL_DUE);
+    heedHolds("ann", false);
     sweep("ann", 100);
 
     assertThat(sql(app, "SELECT body FROM pages")).containsExactly("Bo");

@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.protocol.v1.Retained;
 import java.util.Map;
@@ -51,6 +52,36 @@ class KeptLedgerTest extends AttachedBank {
 
     behindTheFence("UPDATE entries SET day = '2000-01-01'");
     assertThat(sweep("1", 9)).isEqualTo(2);
+  }
+
+  @Test
+  void rowsThatFallDueStayUntilTheAuthorityKnowsOfNoHold() throws Exception {
+    erase("1");
+    store.engine().remind(Map.of(1L, 1L));
+    behindTheFence("UPDATE entries SET day = '2000-01-01'");
+    assertThat(sweep("1", 9)).as("before the question").isZero();
+    assertThat(store.engine().mayExpire(Positions.NONE, Positions.NONE)).isEqualTo(Positions.of(1));
+
+    heedHolds("1", true);
+    long sweptAtMs = store.verifier().survey().getNowMs();
+    assertThat(sweep("1", 9)).isZero();
+    assertThat(inspect("1").getRetainedList())
+        .hasSize(2)
+        .allMatch(kept -> kept.getFirstDueMs() > sweptAtMs);
+    assertFails("2BP01", app, "TRUNCATE entries");
+
+    heedHolds("1", false);
+    assertThat(sweep("1", 9)).isEqualTo(2);
+  }
+
+  @Test
+  void aHoldSavesDueRowsThatARestoreBringsWithNoReminder() throws Exception {
+    behindTheFence("UPDATE entries SET day = '2000-01-01'");
+    fence("1", 2);
+
+    heedHolds("1", true);
+
+    assertThat(sweep("1", 9)).isZero();
   }
 
   @Test

@@ -226,6 +226,8 @@ class SharedRowGuardTest extends AttachedBank {
     assertThat(sql(app, LOANS)).containsExactly("ann>bo");
     server.sql("UPDATE cenotaph.erasure SET at = at - interval '2 years'");
     store.engine().remind(Map.of(1L, 1L));
+    assertThat(sql(app, LOANS)).as("while a hold may be on it").containsExactly("ann>bo");
+    heedHolds("ann", false);
 
     assertReadFailsOrLacksAnn("SELECT lender FROM loans");
     awaitWithNoSweep(LOANS, ">bo");

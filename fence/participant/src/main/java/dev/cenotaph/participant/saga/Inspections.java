@@ -119,7 +119,10 @@ public final class Inspections {
         () -> look(inspector, swept),
         seen -> {
           Inspected.Builder found = judge(swept, seen);
-          found.setAgain(Positions.from(found.getVerified()).intersect(progress).toMessage());
+          // A held erasure is swept every few minutes, loses nothing, and so owes no new purge.
+          Positions held = Sweep.positionsOf(swept.stream().filter(sweep -> sweep.held).toList());
+          found.setAgain(
+              Positions.from(found.getVerified()).intersect(progress).minus(held).toMessage());
           Map<Long, Long> dueAtMs = dueDates(found);
           Runnable done = () -> then.accept(next -> report(found, seen.survey, dueAtMs, next));
           Consumer<Boolean> onceDated =

@@ -34,6 +34,9 @@ public final class Sweep {
    */
   boolean again;
 
+  /** A legal hold is on its kept rows. */
+  boolean held;
+
   /** Whether the authority has this node's count already, so that these rows only came back. */
   boolean confirmed;
 

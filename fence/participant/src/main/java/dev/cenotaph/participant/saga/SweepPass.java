@@ -119,6 +119,10 @@ public final class SweepPass {
       return;
     }
     List<Sweep> part = parts.remove();
+    new HoldCheck(tools, receipts).before(part, () -> sweep(part), error -> failed(part, error));
+  }
+
+  private void sweep(List<Sweep> part) {
     int limit =
         tools.budget.rowsEach(
             Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / part.size()), part.size());
@@ -157,11 +161,13 @@ public final class SweepPass {
             loop.schedule(tools.budget.restAfter(swept.nanos), this::sweepNext);
           }
         },
-        error -> {
-          tools.counts.failed(part);
-          halve(part, "The sweep failed: " + Receipts.describe(error));
-          sweepNext();
-        });
+        error -> failed(part, error));
+  }
+
+  private void failed(List<Sweep> part, Exception error) {
+    tools.counts.failed(part);
+    halve(part, "The sweep failed: " + Receipts.describe(error));
+    sweepNext();
   }
 
   private void makeDurable() {

@@ -59,7 +59,7 @@ public record HostedCalls(
           .filter(at -> !reopened.letDelete(copy, at))
           .forEach(spared::add);
       calls.getAsksToExpireList().stream()
-          .filter(at -> !stands(at) || isShielded(log.get(at).getSubject(), atMs))
+          .filter(at -> mustKeep(copy, at, atMs))
           .forEach(spared::add);
       calls.getNotCheckedList().stream()
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at, calls))
@@ -74,7 +74,7 @@ public record HostedCalls(
       spared.addAll(
           Maps.filterValues(calls.getSharedWithMap(), sharers -> anyShielded(sharers, atMs))
               .keySet());
-      if (seen.hasCalls() && fresh) {
+      if (seen.hasCalls() && fresh && copy.store().hasHosting()) {
         // A recovery doubts every confirmation, but a count that was made stays evidence.
         Positions evident = strict ? node.progress().minus(node.kept().lapsed()) : node.confirmed();
         testimonies().record(copy.number(), calls, spared, evident);
@@ -124,6 +124,14 @@ public record HostedCalls(
 
   private static boolean wasEverWeaker(Hosting store) {
     return StoreLevel.of(store) != StoreLevel.FENCED || store.getRaisedAt() > 0;
+  }
+
+  /** Only a store with an agent can tell a reopened subject's kept rows from its new ones. */
+  private boolean mustKeep(Member copy, long position, long atMs) {
+    return position < 1
+        || position > log.position()
+        || (copy.store().hasHosting() && !stands(position))
+        || isShielded(log.get(position).getSubject(), atMs);
   }
 
   private boolean needsNoCall(Member copy, long position) {

@@ -6,11 +6,11 @@ import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.RetainedRows;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
- * Whether a hold would save an erased subject's kept rows. It does only if a hub deletes them all,
- * since only a hub asks first. That is not known until every fenced store has said what it keeps.
+ * Whether a hold would save an erased subject's kept rows. It does only if all have dates, since a
+ * hub or an agent then deletes them, and asks first. That is not known until every fenced store has
+ * said what it keeps.
  *
  * @param obstacle to follow the refusal, if there are rows that it could not save
  */
@@ -20,16 +20,14 @@ record KeptRowsHold(boolean possible, String obstacle) {
       return new KeptRowsHold(false, "");
     }
     List<Act> history = view.history(subject);
-    return of(
-        view.erasure(history.get(history.size() - 1).position()).orElseThrow(),
-        store -> view.hosting(store).isPresent());
+    return of(view.erasure(history.get(history.size() - 1).position()).orElseThrow());
   }
 
-  static KeptRowsHold of(Erasure erasure, Predicate<String> hosted) {
+  static KeptRowsHold of(Erasure erasure) {
     List<RetainedRows> kept = erasure.getRetainedList();
     List<String> beyond =
         kept.stream()
-            .filter(rows -> !hosted.test(rows.getStore()) || rows.getKept().getUntilMs() == 0)
+            .filter(rows -> rows.getKept().getUntilMs() == 0)
             .map(rows -> rows.getStore() + " (" + rows.getKept().getTable() + ")")
             .toList();
     if (!beyond.isEmpty()) {

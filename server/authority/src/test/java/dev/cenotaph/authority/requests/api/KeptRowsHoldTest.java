@@ -13,7 +13,7 @@ class KeptRowsHoldTest {
             .addPendingStores(store)
             .putStores(store, StoreProgress.newBuilder().setLevel(level).build());
     erasure.addRetainedBuilder().setStore("bank").getKeptBuilder().setTable("ledger").setUntilMs(1);
-    return KeptRowsHold.of(erasure.build(), any -> true);
+    return KeptRowsHold.of(erasure.build());
   }
 
   @Test
