@@ -13,7 +13,7 @@ A due row is not only the sweep's. The clearing of shared rows, a co-owner's swe
 | A table of releases | It needs a new format, which closes the database for a while. |
 | **A row with a reminder is not due until the authority has said that there is no hold** | Chosen. One function wraps the date that all of these use, and the answer is saved as a negative reminder. |
 
-The node asks before it sweeps an erasure that has a reminder or was confirmed (`HoldCheck`). The second covers a restore from before the erasure. Any other retaining engine's sweep fails under a hold, unless it says how to spare the rows.
+The node asks before it sweeps an erasure that has a reminder or was confirmed (`HoldCheck`). The second covers a restore from before the erasure. Any other retaining engine's sweep of due rows fails under a hold, unless it says how to spare them. At first it failed for rows that were not due too. `LostRecordTest` showed that, since everyone counts as held after a recovery.
 
 ## Costs
 

@@ -45,10 +45,13 @@ public interface RetainingEngine extends Engine {
   /**
    * Gives the authority's answer about {@link #mayExpire}, by each erasure's position. The kept
    * rows of the {@code held} ones must stay, and an inspection must say that they fall due when the
-   * node should ask again. By default the sweep fails instead, which saves the rows too.
+   * node should ask again. By default the sweep fails instead if any is due within a minute, which
+   * saves the rows too.
+   *
+   * @param nowMs by the store's clock
    */
-  default void heedHolds(Map<Long, Fence> asked, Positions held) throws IOException {
-    if (!held.isEmpty() && !due(Long.MAX_VALUE, Integer.MAX_VALUE).intersect(held).isEmpty()) {
+  default void heedHolds(Map<Long, Fence> asked, Positions held, long nowMs) throws IOException {
+    if (!held.isEmpty() && !due(nowMs + 60_000, Integer.MAX_VALUE).intersect(held).isEmpty()) {
       throw new IOException("A legal hold is on its kept rows, which this store cannot spare");
     }
   }

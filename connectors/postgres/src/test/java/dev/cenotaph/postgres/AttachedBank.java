@@ -303,6 +303,6 @@ public abstract class AttachedBank {
   /** The authority's answer about the subject of the log's first fence. */
   protected void heedHolds(String subject, boolean held) throws Exception {
     Fence erasure = Fence.newBuilder().setSubject(subject).setGeneration(2).build();
-    store.engine().heedHolds(Map.of(1L, erasure), held ? Positions.of(1) : Positions.NONE);
+    store.engine().heedHolds(Map.of(1L, erasure), held ? Positions.of(1) : Positions.NONE, 0);
   }
 }

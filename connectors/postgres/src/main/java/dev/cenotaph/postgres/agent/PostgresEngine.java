@@ -251,7 +251,7 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
   }
 
   @Override
-  public void heedHolds(Map<Long, Fence> asked, Positions held) throws IOException {
+  public void heedHolds(Map<Long, Fence> asked, Positions held, long nowMs) throws IOException {
     link.acrossTables(sql -> record.place(sql, asked));
     link.holding(
         REMINDERS,

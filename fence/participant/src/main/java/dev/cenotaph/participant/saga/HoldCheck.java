@@ -42,7 +42,14 @@ record HoldCheck(SweepPass.Tools tools, Receipts receipts) {
                 Positions held =
                     Positions.of(Longs.toArray(reply.getSparedList())).intersect(named);
                 part.forEach(sweep -> sweep.held = held.contains(sweep.position));
-                tools.engineWorker().run(() -> store.heedHolds(asked, held), then, failed);
+                tools
+                    .engineWorker()
+                    .run(
+                        () ->
+                            store.heedHolds(
+                                asked, held, tools.surveyor().requireSweepable().getNowMs()),
+                        then,
+                        failed);
               });
         };
     tools.engineWorker().call(() -> store.mayExpire(sweeping, confirmed), ask, failed);
