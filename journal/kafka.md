@@ -48,7 +48,38 @@ There were two rounds before the change and three after it, not alternated. The 
 | The same, in batches of 5,000 | 320, 280 | 738, 479, 588 | 1,129, 768, 1,762 |
 
 Sending and polling 200,000 records a second takes the hubs 0.4 to 1.0 cores, where the aim was two. In batches of 5,000 a producer kept 65%, 62% and 33% of that round's ungated rate, and in batches of 500 only 15% to 29%. The aim was half.
-With small batches the rest is the wait for a barrier, about a millisecond a call. Asking about the next batch meanwhile would hide it, and is not built.
+With small batches the rest is the wait for a barrier, about a millisecond a call.
+
+## Keeping half the rate
+
+These runs shared 8 cores with other work, at a load of 40 to 85. Each figure is one round's gated rate over the same round's ungated one, so they are rough.
+
+**Java asks ahead.** `ask` runs the call on another thread, and the caller sends the batch later. A queue inside `send` was rejected: it would hand records to the producer on a thread of its own, perhaps after an abort.
+Without the gate the three rounds sent 1.49, 1.74 and 1.35 million records a second.
+
+| Batch | Batches at the gate | Share of the ungated rate, % | Caller's µs | Hubs' µs |
+|--:|--:|---|---|---|
+| 500 | `send` | 14, 15, 20 | 1.4 to 1.6 | 2.8 to 3.5 |
+| 500 | 16 | 48, 50, 57 | 1.1 to 1.2 | 1.9 to 2.2 |
+| 5,000 | `send` | 37, 30, 40 | 1.3 to 1.4 | 1.6 to 1.7 |
+| 5,000 | 2 | 58, 46, 62 | 1.1 to 1.2 | 1.1 to 1.6 |
+
+The caller is now busy nearly all the time, with 1.1 µs a record against 0.6 to 0.7 with no gate. So the share cannot pass about 60% unless the record's copy, its header and its outcome get cheaper.
+A poll cost the hubs 0.5 to 0.9 µs a record in batches of 5,000, and 1.7 to 2.4 in batches of 500. Sending and polling 200,000 a second is then 0.3 to 1.2 cores.
+
+**Python and TypeScript screen too.** Both had asked the ordinary gate about every record. Python also made a frozen dataclass, a verdict and two closures for each, and now makes a tuple and one closure. Those two changes were timed only together.
+`KafkaLibrariesBenchmark` compares each with a producer that also waits for the brokers after each batch, since their `send` does. One that never waits would be faster. The runs before and after were not alternated.
+
+| | Batch | Before, % | After, % | Thousands a second after |
+|---|--:|---|---|---|
+| Python | 500 | 58, 65, 42 | 63, 70, 53 | 15, 29, 31 |
+| Python | 5,000 | 28, 35, 27 | 48, 63, 51 | 43, 100, 119 |
+| TypeScript | 500 | 63, 71, 70 | 61, 61, 58 | 34, 31, 34 |
+| TypeScript | 5,000 | 31, 65, 63 | 73, 73, 66 | 43, 48, 40 |
+
+TypeScript gained nothing that shows through the noise, since KafkaJS itself is slow. It screens to spare the hubs.
+
+## How soon an erasure completes
 
 With the real limit of five minutes, both hubs had closed an erasure after 423 s. It was complete 5.2 s after the consumers' last commit, in one run.
 
@@ -61,4 +92,5 @@ With the real limit of five minutes, both hubs had closed an erasure after 423 s
 
 ## Not done
 
-Only Kafka 4.4 was run. SASL over TLS with access rules was tried once by hand, on one broker with 200 partitions, and is in no test. The rates of the Python and TypeScript libraries are not measured.
+Only Kafka 4.4 was run. SASL over TLS with access rules was tried once by hand, on one broker with 200 partitions, and is in no test.
+A cluster from `init`, with TLS between its hosts, was taken to a complete erasure once, and is in no test.
