@@ -39,10 +39,9 @@ Services, Kafka and Iceberg:
 - On MySQL and MariaDB, a Java read inside a transaction asks the gate, so it fails in an outage even with a local fence. A shared lock on the guard might spare that.
 - The monthly report was not timed on a large month. The Spring starter was run only with `JdbcClient`, and not with JPA or Spring Security.
 - A Kafka erasure waits for every older record, even if its subject has none. A filter of subjects for each stretch of offsets could confirm most after seven minutes.
-- Kafka's `send` could ask about the next batch while it waits for the gate. Transactions are tested only in Java, and a cluster from `init` was not tried.
-- By reading, `Trimmer` trusts a group's commit from before a log's truncation once the log has grown past it, so it can trim unread records. It does not check leader epochs.
+- Kafka's `poll` waits for the gate between fetches, and keeps only about half of its ungated rate in batches of 5,000, and a fifth in batches of 500.
+- `Trimmer` could give a commit with no leader epoch the epoch that it had read when it first saw the commit. It could also wait for unnamed groups that have live members.
 - An agent's heartbeat shares its control connection. Under heavy load it stalled for 850 ms at a start, and the standby took over.
-- By reading, a hub cannot read compressed topics if its temporary folder is on a `noexec` volume.
 - An Iceberg delete file is read once for each data file that is rewritten, and one table's long rewrite delays the others' counts. Certificates say that the lake removed "at least 0" rows.
 - A hub takes only a fixed bearer token for an Iceberg catalog, and replacing it makes the hub count every table again.
 
