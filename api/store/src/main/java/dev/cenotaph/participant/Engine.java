@@ -69,6 +69,14 @@ public interface Engine {
     return false;
   }
 
+  /**
+   * Whether the verifier counts the same before a {@link #commit} as after it. A sweep is then
+   * committed once, with the progress that covers it, and not before the count too.
+   */
+  default boolean countsWithoutCommit() {
+    return false;
+  }
+
   /** The progress that belongs to the rows now present; none for a new store. */
   Positions progress() throws IOException;
 

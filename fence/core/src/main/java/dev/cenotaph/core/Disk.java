@@ -58,11 +58,6 @@ public interface Disk {
    */
   void freeAfter(String name, BooleanSupplier replacing);
 
-  /** Whether to write so many bytes that are optional; see {@link DiskBudget#spares}. */
-  default boolean spares(long bytes) {
-    return true;
-  }
-
   /** Opens an empty file that is to be synced and then renamed. */
   default File draft(String name) {
     deleteUnsynced(name);

@@ -124,11 +124,6 @@ public final class FolderDisk implements Disk {
   }
 
   @Override
-  public boolean spares(long bytes) {
-    return DiskBudget.node().spares(bytes);
-  }
-
-  @Override
   public String toString() {
     return folder.toString();
   }

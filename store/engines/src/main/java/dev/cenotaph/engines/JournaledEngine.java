@@ -158,6 +158,11 @@ public final class JournaledEngine implements Engine, Closeable {
   }
 
   @Override
+  public boolean countsWithoutCommit() {
+    return true;
+  }
+
+  @Override
   public Positions progress() {
     return journal.progress();
   }

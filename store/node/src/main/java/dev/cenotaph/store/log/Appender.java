@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A sync is quickest over blocks that are written already, since it then changes no metadata. So
  * the next segment reuses the file of one that was dropped, unless the engine has borrowed it. If
- * there is none it is prepared as zeros. That writes every byte twice, so a log whose syncs each
- * carry much goes without.
+ * there is none, a write that lengthens the file takes zeros along for the next few. That writes
+ * every byte twice, so a log whose syncs each carry much goes without.
  *
  * <p>A reused file holds old records past its last frame, and some may be of erased subjects. It is
  * filled to its end or cut short before it is left. So only retired files, the next segment and the
@@ -34,14 +34,20 @@ final class Appender implements AutoCloseable {
 
   private static final Duration RETRY = Duration.ofSeconds(10);
 
-  /** From here on a sync carries over 8 KiB, so its zeros would cost more than its metadata. */
-  private static final long BUSY_BYTES_PER_S = 2 << 20;
+  /** For a sync that carries more, the zeros would be more bytes than the metadata. */
+  private static final int LARGEST_SYNC_WITH_ZEROS = 8 << 10;
+
+  /** So zeros come at the pace of the log, and hold up no other sync. */
+  private static final int SYNCS_PER_ZEROS = 32;
+
+  private static final int LEAST_ZEROS = 32 << 10;
+  private static final int SMOOTHING = 8;
 
   /** Side files go only with their segment, so one ends when they would fill this many. */
   private static final int SEGMENTS_OF_SIDE_FILES = 8;
 
   /** A segment that is to be prepared, unless the log has been cut since. */
-  private record Order(long sequence, long bytes, boolean withZeros, int cuts) {}
+  private record Order(long sequence, long bytes, int cuts) {}
 
   /** A segment that is ready to be the next. */
   private record Spare(SegmentFile file, boolean reused) {}
@@ -61,7 +67,7 @@ final class Appender implements AutoCloseable {
   private long position;
   private long preparedBytes;
   private long spareBytes;
-  private long rolledAtNanos;
+  private int usualSyncBytes;
   private volatile long offset;
   private volatile long written;
   private boolean marked;
@@ -83,7 +89,6 @@ final class Appender implements AutoCloseable {
             failure -> {
               throw failure;
             });
-    rolledAtNanos = preparer.nanos();
     this.segments = segments;
     this.files = files;
     maxSegmentBytes = env.sizes().segmentBytes();
@@ -104,7 +109,7 @@ final class Appender implements AutoCloseable {
     reused = false;
     preparedBytes = 0;
     spareBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
-    prepare(true);
+    prepare();
   }
 
   /**
@@ -120,7 +125,7 @@ final class Appender implements AutoCloseable {
     file.writeThrough(
         syncs,
         () -> {
-          position += file.write(frames, at, isSynced(), buffer);
+          write(frames);
           written = last;
           marked = false;
           beforeSync.accept(segments.loanOf(sequence).holding(frames, at));
@@ -129,6 +134,16 @@ final class Appender implements AutoCloseable {
           synced(at, last);
           synced.run();
         });
+  }
+
+  private void write(List<Frame> frames) {
+    int bytes = file.write(frames, position, isSynced(), buffer);
+    position += bytes;
+    usualSyncBytes += (bytes - usualSyncBytes) / SMOOTHING;
+    if (position >= file.size() && usualSyncBytes < LARGEST_SYNC_WITH_ZEROS) {
+      long zeros = Math.max(LEAST_ZEROS, SYNCS_PER_ZEROS * usualSyncBytes);
+      file.addZeros(Math.min(zeros, preparedBytes - position));
+    }
   }
 
   /** Returns once all that was appended is synced, on the writer's loop. */
@@ -257,10 +272,6 @@ final class Appender implements AutoCloseable {
     // An empty segment is never left, because a start takes a gap between frames for damage.
     Spare next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
     if (next != null) {
-      long now = preparer.nanos();
-      boolean busy =
-          isFullOfSideFiles() || position > BUSY_BYTES_PER_S * ((now - rolledAtNanos) / 1e9);
-      rolledAtNanos = now;
       file.close();
       file = next.file();
       file.shareSyncs(shared);
@@ -271,12 +282,12 @@ final class Appender implements AutoCloseable {
       position = SegmentFile.FIRST_FRAME;
       preparedBytes = spareBytes;
       spareBytes = Math.min(2 * preparedBytes, maxSegmentBytes);
-      prepare(!busy);
+      prepare();
     }
   }
 
-  private void prepare(boolean withZeros) {
-    var next = new Order(sequence + 1, spareBytes, withZeros, segments.cuts());
+  private void prepare() {
+    var next = new Order(sequence + 1, spareBytes, segments.cuts());
     preparer.execute(() -> create(next));
   }
 
@@ -288,9 +299,7 @@ final class Appender implements AutoCloseable {
       halfPrepared = SegmentFile.name(order.sequence());
       try {
         SegmentFile old = segments.reuse(order.sequence(), order.bytes());
-        long zeros = order.withZeros() ? order.bytes() : SegmentFile.FIRST_FRAME;
-        spare.set(
-            new Spare(old == null ? segments.create(order.sequence(), zeros) : old, old != null));
+        spare.set(new Spare(old == null ? segments.create(order.sequence()) : old, old != null));
         halfPrepared = null;
       } catch (IOException | UncheckedIOException e) {
         LOG.warn("Cannot prepare the next log segment: {}", e.toString());

@@ -123,7 +123,7 @@ public final class FrameRing implements AutoCloseable {
     sequence++;
     loan = lendable ? new Loan(lender, sequence) : null;
     if (unused.isEmpty() || oldestIsCondemned()) {
-      SegmentFile.create(folder, id, sequence, SegmentFile.FIRST_FRAME);
+      SegmentFile.create(folder, id, sequence);
     } else {
       SegmentFile.reuse(folder, SegmentFile.name(unused.element()), id, sequence, 2 * segmentBytes);
       unused.remove();

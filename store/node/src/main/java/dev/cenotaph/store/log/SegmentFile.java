@@ -4,7 +4,6 @@ import com.google.common.base.Strings;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
-import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
 import dev.cenotaph.core.Syncs;
@@ -89,31 +88,17 @@ final class SegmentFile implements AutoCloseable, Framing {
     return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
   }
 
-  /**
-   * Creates a segment of written zeros, so that syncing a frame later changes no metadata. On a
-   * slow disk it is left shorter.
-   */
-  static void create(Disk folder, long logId, long sequence, long bytes) {
+  /** Creates a segment that has only its header. */
+  static void create(Disk folder, long logId, long sequence) {
     String draft = "segment.new";
     try (var segment = new SegmentFile(folder, draft, logId, sequence, folder.draft(draft))) {
-      ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, bytes));
-      for (long at = 0; at < bytes; at += zeros.capacity()) {
-        // Small steps keep the disk's queue short for the syncs that clients wait on.
-        if (at > 0 && at % DiskBudget.STEP_BYTES == 0) {
-          segment.sync();
-          if (!folder.spares(DiskBudget.STEP_BYTES)) {
-            break;
-          }
-        }
-        segment.file.write(zeros.clear(), at);
-      }
       segment.writeHeader();
       segment.sync();
     }
     folder.rename(draft, name(sequence));
   }
 
-  /** Makes an empty segment of a file that was an earlier one. That needs no zeros. */
+  /** Makes an empty segment of a file that was an earlier one. */
   static void reuse(Disk folder, String retired, long logId, long sequence, long bytes) {
     try (var segment =
         new SegmentFile(folder, retired, logId, sequence, folder.openUnsynced(retired))) {
@@ -348,6 +333,16 @@ final class SegmentFile implements AutoCloseable, Framing {
     }
     file.write(buffer.flip(), position);
     return bytes;
+  }
+
+  /**
+   * Lengthens the file with zeros, unless its syncs go to the node's journal, which they would
+   * fill.
+   */
+  void addZeros(long bytes) {
+    if (bytes > 0 && !file.prefersSyncsAside()) {
+      file.write(ByteBuffer.allocate(Math.toIntExact(bytes)), size());
+    }
   }
 
   /** Adds a frame at the end of a {@link #draft}, and returns the new end. */

@@ -182,8 +182,8 @@ final class SegmentIndex {
     return cuts.get();
   }
 
-  SegmentFile create(long sequence, long bytes) throws IOException {
-    SegmentFile.create(folder, logId, sequence, bytes);
+  SegmentFile create(long sequence) throws IOException {
+    SegmentFile.create(folder, logId, sequence);
     return open(sequence);
   }
 

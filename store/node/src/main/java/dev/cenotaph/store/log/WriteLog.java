@@ -120,7 +120,7 @@ public final class WriteLog implements AutoCloseable {
     String draftName = place.name() + ".new";
     Disk draft = place.parent().folder(draftName);
     var history = new History(History.FORMAT, id, List.of(first));
-    SegmentFile.create(draft, history.logId(), 1, SegmentFile.FIRST_FRAME);
+    SegmentFile.create(draft, history.logId(), 1);
     history.write(draft);
     earlier.write(draft);
     place.parent().rename(draftName, place.name());
