@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DiskBudget;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
@@ -31,7 +32,8 @@ public final class DutyCycle implements Throttle {
   private final DoubleSupplier share;
   private final DoubleSupplier stretches;
   private volatile boolean cancelled;
-  private volatile long stintStartNanos;
+  private final AtomicLong stintStartNanos = new AtomicLong();
+  private volatile long nanosPerByte;
 
   /**
    * Starts the clock.
@@ -48,7 +50,7 @@ public final class DutyCycle implements Throttle {
   public DutyCycle(LongSupplier nanos, DoubleSupplier share, DoubleSupplier stretches) {
     this.stretches = stretches;
     this.nanos = nanos;
-    stintStartNanos = nanos.getAsLong();
+    stintStartNanos.set(nanos.getAsLong());
     this.share = share;
   }
 
@@ -66,15 +68,30 @@ public final class DutyCycle implements Throttle {
     return share.getAsDouble();
   }
 
+  /**
+   * Has each byte that the work writes count as so much time. A disk that absorbs a burst makes the
+   * work itself wait for little, and the syncs of other nodes for much.
+   */
+  public DutyCycle chargingForEachByte(long nanos) {
+    nanosPerByte = nanos;
+    return this;
+  }
+
+  /** Has the next rest be longer, as if the work had taken this much more time. */
+  public void charge(long workNanos) {
+    stintStartNanos.addAndGet(-workNanos);
+  }
+
   @Override
   public void wrote(long bytes) {
+    charge(bytes * nanosPerByte);
     DiskBudget.node().draw(bytes);
   }
 
   @Override
   public void rest() {
     long startNanos = nanos.getAsLong();
-    long workedNanos = startNanos - stintStartNanos;
+    long workedNanos = startNanos - stintStartNanos.get();
     double stretch = stretches.getAsDouble();
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {
@@ -83,7 +100,7 @@ public final class DutyCycle implements Throttle {
       long owedNanos = (long) (stretch * workedNanos * (1 / share.getAsDouble() - 1));
       long leftNanos = Math.min(owedNanos, LONGEST_REST_NANOS) - (nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
-        stintStartNanos = nanos.getAsLong();
+        stintStartNanos.set(nanos.getAsLong());
         return;
       }
       Uninterruptibles.sleepUninterruptibly(Math.min(leftNanos, LONGEST_NAP_NANOS), NANOSECONDS);

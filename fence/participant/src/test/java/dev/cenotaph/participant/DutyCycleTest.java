@@ -24,6 +24,17 @@ class DutyCycleTest {
   }
 
   @Test
+  void bytesThatTookNoTimeAreRestedForToo() {
+    Throttle cycle =
+        new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1).chargingForEachByte(20);
+
+    cycle.wrote(2_000_000);
+    cycle.rest();
+
+    assertThat(nanos).isEqualTo(MILLISECONDS.toNanos(40));
+  }
+
+  @Test
   void aRestIsStretched() {
     Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1.5);
 

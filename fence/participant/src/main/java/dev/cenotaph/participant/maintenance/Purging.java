@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,9 @@ final class Purging {
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
   private static final int SEARCH_BATCH = 4096;
   private static final long SLOW_DISK_NANOS_PER_BYTE = 20;
+
+  /** As work, for which a gentle purge rests about 10 s. */
+  private static final long LONGEST_STAGGER_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final MaintenanceContext context;
   private final Loop loop;
@@ -195,13 +199,18 @@ final class Purging {
     busy = true;
     long beganAt = loop.nanos();
     PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
-    DutyCycle cycle = new DutyCycle(loop::nanos, this::share);
+    DutyCycle cycle =
+        new DutyCycle(loop::nanos, this::share).chargingForEachByte(SLOW_DISK_NANOS_PER_BYTE);
     running = cycle;
     if (stopped) {
       cycle.cancel();
     }
     worker.run(
         () -> {
+          // All nodes have the same deadline or order, and each begins with a checkpoint.
+          cycle.charge(
+              ThreadLocalRandom.current().nextLong(1 + Math.min(workNanos, LONGEST_STAGGER_NANOS)));
+          cycle.rest();
           context.fences().sync();
           try (var unused = DiskBudget.node().owe(this::debt)) {
             purger.purge(
