@@ -46,7 +46,7 @@ class DutyCycleTest {
 
   @Test
   void aStepThatWasHeldUpForLongIsNotRestedForInFull() {
-    Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1);
+    Throttle cycle = new DutyCycle(() -> nanos, () -> halfAfter(1000), () -> 1);
 
     nanos += MILLISECONDS.toNanos(60_000);
     cycle.rest();
@@ -62,7 +62,11 @@ class DutyCycleTest {
   }
 
   private double halfAndTenMsLater() {
-    nanos += MILLISECONDS.toNanos(10);
+    return halfAfter(10);
+  }
+
+  private double halfAfter(long ms) {
+    nanos += MILLISECONDS.toNanos(ms);
     return 0.5;
   }
 }
