@@ -176,13 +176,19 @@ public final class SweepPass {
       finished.run();
       return;
     }
-    Positions soFar = progress.get();
-    tools.commitWorker.run(
-        () -> tools.commit(soFar),
+    Runnable verify =
         () -> {
           parts.addAll(Lists.partition(swept, SUBJECTS_PER_COUNT));
           verifyNext();
-        },
+        };
+    if (tools.engine.countsWithoutCommit()) {
+      verify.run();
+      return;
+    }
+    Positions soFar = progress.get();
+    tools.commitWorker.run(
+        () -> tools.commit(soFar),
+        verify,
         error -> {
           swept.forEach(sweep -> sweep.error = "The sweep could not be saved: " + error);
           finished.run();

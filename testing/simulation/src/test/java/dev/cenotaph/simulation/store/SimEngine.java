@@ -146,16 +146,6 @@ public final class SimEngine implements Engine, Verifier {
   }
 
   @Override
-  public boolean countsWithoutCommit() {
-    return true;
-  }
-
-  @Override
-  public boolean countsWithoutCommit() {
-    return true;
-  }
-
-  @Override
   public Positions progress() {
     return disks.data.progress();
   }
