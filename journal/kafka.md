@@ -81,7 +81,7 @@ TypeScript gained nothing that shows through the noise, since KafkaJS itself is 
 
 ## How soon an erasure completes
 
-With the real limit of five minutes, both hubs had closed an erasure after 423 s. It was complete 5.2 s after the consumers' last commit, in one run.
+With the real limit of five minutes, both hubs had closed an erasure after 423 and 422 s, in two runs. It was complete 5.2 and 6.2 s after the consumers' last commit.
 
 ## Smaller choices
 
