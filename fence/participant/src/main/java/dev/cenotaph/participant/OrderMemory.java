@@ -3,9 +3,9 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.KnownDisks;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
-import dev.cenotaph.protocol.v1.KnownDisk;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -47,8 +47,7 @@ public final class OrderMemory {
   private void take(Directives now) {
     Directives old = orders.get();
     if (now.getVersion() > old.getVersion()) {
-      // An authority on old disks must not make the copy forget any.
-      List<KnownDisk> disks = KnownDisks.union(old.getDisksList(), now.getDisksList());
+
       List<HostedStore> hosted =
           now.getHostedList().stream()
               .map(
@@ -62,9 +61,10 @@ public final class OrderMemory {
           steering(now)
               .setVersion(old.getVersion())
               .setLongestLeaseMs(Math.max(old.getLongestLeaseMs(), now.getLongestLeaseMs()))
-              .addAllDisks(disks)
               .addAllHosted(hosted)
               .addAllRetiredHosted(now.getRetiredHostedList());
+      // An authority on old disks must not make the copy forget any.
+      KnownDisks.add(KnownDisks.add(kept, old, Levels.NEWEST), now, Levels.NEWEST);
       if (now.hasLease()) {
         kept.setLease(now.getLease());
       }

@@ -35,6 +35,28 @@ class TakeoverTest extends ShardScript {
     assertThat(confirms(a)).isFalse();
   }
 
+  /** An idle follower asks seldom, so it often seems to be in touch. */
+  @RepeatedTest(ShardScript.SEEDS)
+  void anAuthorityThatIsSlowForAllMovesNoShard() {
+    long epoch = shard.state().getEpoch();
+    partFromAuthority(a, FOR_GOOD);
+
+    for (int spell = 0; spell < 8; spell++) {
+      List.of(b, c).forEach(follower -> partFromAuthority(follower, Duration.ofMillis(1000)));
+      world.pass(Duration.ofMillis(2000));
+    }
+
+    assertThat(shard.state().getEpoch()).isEqualTo(epoch);
+    world.network().heal();
+  }
+
+  private void partFromAuthority(StoreHost copy, Duration time) {
+    run.cluster()
+        .authorities()
+        .hosts()
+        .forEach(member -> world.network().separate(copy.name(), member.name(), time));
+  }
+
   @RepeatedTest(ShardScript.SEEDS)
   void aSealedFollowerThatRestartsConfirmsNothingEither() {
     Dam toB = sealBehindThePrimarysBack();

@@ -108,12 +108,18 @@ public final class NodeRounds {
       sentAtNanos = loop.nanos();
     }
 
-    // Copies that hold the same fences and orders, as nearly all do, have the same common part.
+    // Copies that hold the same fences, as nearly all do, have the same common part.
     Map<BarrierRequest, BarrierRequest.Builder> byCommonPart = new HashMap<>();
     for (Map.Entry<Seat, BarrierRequest> each : leaving) {
       BarrierRequest request = each.getValue();
-      byCommonPart
-          .computeIfAbsent(commonPart(request), BarrierRequest::toBuilder)
+      BarrierRequest.Builder together =
+          byCommonPart.computeIfAbsent(
+              commonPart(request),
+              common -> common.toBuilder().setDirectivesVersion(Long.MAX_VALUE));
+      // A copy ignores orders that it has already, so all can be sent those that any lacks.
+      together
+          .setDirectivesVersion(
+              Math.min(together.getDirectivesVersion(), request.getDirectivesVersion()))
           .addCopies(CopyRound.newBuilder().setSeat(each.getKey().number).setOwn(ownPart(request)));
     }
     byCommonPart.values().forEach(together -> member.accept(together.setRound(round).build()));
@@ -123,6 +129,7 @@ public final class NodeRounds {
     return request.toBuilder()
         .setFrom(Incarnation.newBuilder().setNode(request.getFrom().getNode()))
         .clearRound()
+        .clearDirectivesVersion()
         .clearShardVersion()
         .clearCommitted()
         .clearWantsCommitted()

@@ -46,6 +46,17 @@ class NodeRoundsTest {
   }
 
   @Test
+  void ordersThatAnyCopyLacksAreAskedForOnce() {
+    List.of(7, 3, 5)
+        .forEach(
+            version ->
+                rounds.seat(reply -> {}).send(request(0, 1).setDirectivesVersion(version).build()));
+    loop.pass(Duration.ZERO);
+
+    assertThat(sent).extracting(BarrierRequest::getDirectivesVersion).containsExactly(3L);
+  }
+
+  @Test
   void aLaterRoundReplacesOneThatWaitsUnlessThatAsksForMore() {
     NodeRounds.Seat seat = rounds.seat(reply -> {});
 

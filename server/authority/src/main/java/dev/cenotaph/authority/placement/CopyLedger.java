@@ -195,13 +195,15 @@ public record CopyLedger(
     if (diskId != 0 && format >= FIRST_FORMAT_TO_LIST_DISKS) {
       store = writeOffForgotten(store, member.id(), atMs);
       // In a store with more copies than fit, a restart must not push a new disk out.
-      if (diskId != node.disk().id() || orders.disks(store.getStore()).size() < KnownDisks.MOST) {
+      if (diskId != node.disk().id()
+          || orders.disks(store.getStore()).size() < KnownDisks.mostAt(format)) {
         orders.addDisk(
             KnownDisk.newBuilder()
                 .setNode(member.name())
                 .setShard(member.shard())
                 .setId(diskId)
-                .build());
+                .build(),
+            format);
       }
     }
     return request.getWipedDiskId() == 0

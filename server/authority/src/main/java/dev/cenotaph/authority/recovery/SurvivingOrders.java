@@ -69,10 +69,7 @@ record SurvivingOrders(
     List<KnownDisk> disks = new ArrayList<>();
     for (String store : state.view().storesInService()) {
       disks.addAll(
-          Stream.concat(forks.stream().map(fork -> directives(fork.view(), store)), heardBy(store))
-              .map(Directives::getDisksList)
-              .reduce(List.of(), KnownDisks::union)
-              .stream()
+          joinedDisks(store, Directives.newBuilder()).getDisksList().stream()
               .filter(
                   disk ->
                       disk.getId() != 0
@@ -82,18 +79,25 @@ record SurvivingOrders(
     return disks;
   }
 
+  private Directives.Builder joinedDisks(String store, Directives.Builder into) {
+    int level = state.view().controls().level();
+    Stream.concat(forks.stream().map(fork -> directives(fork.view(), store)), heardBy(store))
+        .forEach(heard -> KnownDisks.add(into, heard, level));
+    return into;
+  }
+
   /**
-   * The stores of which no node has kept its list of disks, or whose list is full and may have
-   * dropped one. An external store has no such disks.
+   * The stores of which no node has kept its list of disks, or whose lists may have dropped one or
+   * do not fit together. An external store has no such disks.
    */
   List<String> storesWithUnlistedDisks(Set<String> external) {
     return state.view().storesInService().stream()
         .filter(store -> !external.contains(store) && state.view().hosting(store).isEmpty())
         .filter(
-            store -> {
-              int listed = heardBy(store).mapToInt(Directives::getDisksCount).max().orElse(0);
-              return listed == 0 || listed >= KnownDisks.MOST;
-            })
+            store ->
+                heardBy(store).allMatch(heard -> heard.getDisksCount() == 0)
+                    || !KnownDisks.isWhole(
+                        joinedDisks(store, directives(state.view(), store).toBuilder())))
         .toList();
   }
 

@@ -245,7 +245,8 @@ public final class FenceState {
   private Outcome.Builder recover(Recover recover, Intent intent) {
     revision.leapTo(recover.getRevision());
     erasures.leapTo(revision.now());
-    recover.getKnownDisksList().forEach(orders::addDisk);
+    int level = controls.levels().saved().getLevel();
+    recover.getKnownDisksList().forEach(disk -> orders.addDisk(disk, level));
     stores.registry().withHubs().forEach(store -> orders.leap(store.getStore(), revision.now()));
     epoch = new RecoveryEpoch(revision.stamp(intent));
     controls.recovered(recover);

@@ -56,10 +56,9 @@ public final class DirectiveLedger {
     return byStore.getOrDefault(store, Directives.getDefaultInstance()).getDisksList();
   }
 
-  public void addDisk(KnownDisk disk) {
-    String store = Registry.storeOf(disk.getNode());
-    List<KnownDisk> all = KnownDisks.union(disks(store), List.of(disk));
-    change(store, directives -> directives.clearDisks().addAllDisks(all));
+  public void addDisk(KnownDisk disk, int level) {
+    Directives.Builder one = Directives.newBuilder().addDisks(disk);
+    change(Registry.storeOf(disk.getNode()), directives -> KnownDisks.add(directives, one, level));
   }
 
   /** Replaces any earlier order for the same erasure, whose caller the new answer serves too. */

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.WrittenOffDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,6 +78,26 @@ class ForgottenDisksTest {
       assertThat(namedDisks(recovered.view())).doesNotContain(102L);
       assertThat(withUnlistedDisks(recovered)).containsExactly("ledger");
     }
+  }
+
+  @Test
+  void aStoreOfManyCopiesForgetsNone() throws IOException {
+    try (Timeline now = new Timeline(dir);
+        Survivors found = new Survivors(dir)) {
+      Timeline old = backUpAndChangeDisks(now);
+      startOnNewDisks(now, 1000, 300);
+
+      Image recovered = found.backup(old).store("ledger-0", now).recover().state();
+      recovered.apply(startOn(1299, recovered.view()));
+
+      assertThat(namedDisks(recovered.view())).hasSize(301).contains(102L);
+      assertThat(withUnlistedDisks(recovered)).isEmpty();
+    }
+  }
+
+  private static void startOnNewDisks(Timeline history, long first, int count) {
+    LongStream.range(first, first + count)
+        .forEach(disk -> history.apply(startOn(disk, history.view())));
   }
 
   private static Timeline backUpAndChangeDisks(Timeline now) throws IOException {

@@ -33,6 +33,9 @@ final class Fitness {
   /** Longer than the gap between an idle node's barriers, so a follower's word is worth having. */
   private static final long WITH_AUTHORITY_NANOS = Duration.ofMillis(700).toNanos();
 
+/** The same for a follower that rests, which asks only every 2 s and may then be late too. */
+private static final long RESTING_WITH_AUTHORITY_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** Most quarantines are over sooner than a takeover would be worth. */
   private static final int QUARANTINED_TICKS = 40;
 
@@ -79,10 +82,12 @@ final class Fitness {
       return toQuicker;
     }
     String why = null;
+Predicate<FollowerState> better = any -> true;
     if (stuckTicks >= STUCK_TICKS) {
       why = "its engine or an upload stands still";
     } else if (cutOffTicks >= CUT_OFF_TICKS) {
       why = "it cannot reach the authority";
+better = to -> to.nanosWithAuthority(clock.nanos()) >= RESTING_WITH_AUTHORITY_NANOS;
     } else if (lateness >= LOSSY) {
       why = "its link keeps stalling";
     } else if (Messenger.isWrittenOff(state, node)) {
@@ -90,7 +95,7 @@ final class Fitness {
     } else if (quarantinedTicks >= QUARANTINED_TICKS) {
       why = "it is quarantined";
     }
-    return why == null ? null : handOver(state, why, any -> true);
+    return why == null ? null : handOver(state, why, better);
   }
 
   /** Syncs that overlap can end at every tick, however long each takes. So one is followed. */
