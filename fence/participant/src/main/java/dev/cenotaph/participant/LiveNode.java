@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,11 @@ public final class LiveNode implements AutoCloseable {
             new LiveParticipant.Shared(spool.shipper(), parts, barriers));
     live.keepCurrent(setting.grants);
     return live;
+  }
+
+  /** Has the node's witness speak for a copy that does not run, until the result is run. */
+  public Runnable witnessFor(Identity copy) {
+    return witness.seat(copy, new SecureRandom().nextLong(), () -> Condition.STARTING)::leave;
   }
 
   private synchronized FenceLog viewFences(Path folder) {

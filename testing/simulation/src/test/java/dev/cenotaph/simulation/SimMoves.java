@@ -11,13 +11,16 @@ import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.simulation.store.EmptiedNode;
 import dev.cenotaph.simulation.store.SimShard;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -36,6 +39,7 @@ final class SimMoves {
   private final Set<String> opened = new HashSet<>();
   private Registration entry = Registration.getDefaultInstance();
   private int nextNode;
+  private final Map<String, EmptiedNode> emptied = new HashMap<>();
 
   SimMoves(Simulation run) {
     this.run = run;
@@ -138,9 +142,14 @@ final class SimMoves {
         shard.copies().stream().filter(copy -> copy.name().equals(node)).toList();
     if (ruling.getKind() == PlaceRuling.Kind.DELETE
         && hosts.stream().allMatch(SimMoves::hasShipped)) {
-      hosts.forEach(run.cluster()::moveOut);
+      for (StoreHost host : hosts) {
+        run.cluster().moveOut(host);
+        emptied.computeIfAbsent(node, name -> new EmptiedNode(world, host)).start();
+      }
       var deletion = PlaceReport.Deletion.newBuilder().setCopy(ruling.getCopy());
-      report(PlaceReport.newBuilder().setNode(node).setDeleted(deletion), again -> {});
+      report(
+          PlaceReport.newBuilder().setNode(node).setDeleted(deletion),
+          again -> Optional.ofNullable(emptied.remove(node)).ifPresent(EmptiedNode::scrap));
     }
   }
 

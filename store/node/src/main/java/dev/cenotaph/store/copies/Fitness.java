@@ -33,8 +33,8 @@ final class Fitness {
   /** Longer than the gap between an idle node's barriers, so a follower's word is worth having. */
   private static final long WITH_AUTHORITY_NANOS = Duration.ofMillis(700).toNanos();
 
-/** The same for a follower that rests, which asks only every 2 s and may then be late too. */
-private static final long RESTING_WITH_AUTHORITY_NANOS = Duration.ofSeconds(3).toNanos();
+  /** The same for a follower that rests, which asks only every 2 s and may then be late too. */
+  private static final long RESTING_WITH_AUTHORITY_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Most quarantines are over sooner than a takeover would be worth. */
   private static final int QUARANTINED_TICKS = 40;
@@ -82,12 +82,12 @@ private static final long RESTING_WITH_AUTHORITY_NANOS = Duration.ofSeconds(3).t
       return toQuicker;
     }
     String why = null;
-Predicate<FollowerState> better = any -> true;
+    Predicate<FollowerState> better = any -> true;
     if (stuckTicks >= STUCK_TICKS) {
       why = "its engine or an upload stands still";
     } else if (cutOffTicks >= CUT_OFF_TICKS) {
       why = "it cannot reach the authority";
-better = to -> to.nanosWithAuthority(clock.nanos()) >= RESTING_WITH_AUTHORITY_NANOS;
+      better = to -> to.nanosWithAuthority(clock.nanos()) >= RESTING_WITH_AUTHORITY_NANOS;
     } else if (lateness >= LOSSY) {
       why = "its link keeps stalling";
     } else if (Messenger.isWrittenOff(state, node)) {
