@@ -53,6 +53,7 @@ final class Report {
     put("read_p99_ms", meters.reads.percentileMs(99));
     put("read_failures", meters.readFailures.sum());
     put("bystander_failures", meters.bystanderFailures.sum());
+    put("excused_failures", meters.excusedFailures.sum());
     put("bystander_max_stall_ms", time(meters.bystanderStallUs.get(), MS));
     put("replica_lag_p99_ms", meters.replicaLag.percentileMs(99));
     return this;
@@ -117,6 +118,8 @@ final class Report {
             .map(us -> us.isPresent() ? time(us.getAsLong(), S) : null)
             .toList());
     put("burst_writes_per_s", run.meters.bursts.stream().map(BurstMeter::writesPerS).toList());
+    put("burst_answer_p50_ms", run.meters.bursts.stream().map(b -> b.answerMs(50)).toList());
+    put("burst_answer_p99_ms", run.meters.bursts.stream().map(b -> b.answerMs(99)).toList());
     put("measured_from_ms", run.clock.wallTime(run.clock.atUs(0)).toEpochMilli());
     put("writes_by_second", run.meters.acknowledgedBySecond.values());
     put("longest_wait_ms_by_second", run.meters.longestWaitMsBySecond.values());

@@ -113,7 +113,11 @@ public final class WriteTraffic implements OpenLoop.Sender {
     } else if (Writer.erased(outcome)) {
       return;
     }
-    if (!run.clock.measured(dueUs) || run.health.excusedSince(shard, dueUs)) {
+    if (!run.clock.measured(dueUs)) {
+      return;
+    }
+    if (run.health.excusedSince(shard, dueUs)) {
+      meters.excusedFailures.add(accepted ? 0 : 1);
       return;
     }
     long waitUs = doneUs - dueUs;

@@ -5,6 +5,7 @@ import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.bench.history.Event;
+import dev.cenotaph.bench.measure.BurstMeter;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
@@ -175,6 +176,11 @@ public final class Writer {
       // The client keeps the order of one thread's writes, but not of retries or large values.
       boolean ordered = backoffUs == 0 && small;
       record(draft, ordered ? client : Event.NONE, sentUs, outcome, doneUs);
+      if (outcome instanceof Outcome.Accepted) {
+        for (BurstMeter burst : run.meters.bursts) {
+          burst.accepted(run.clock.elapsedUs(sentUs), doneUs - sentUs);
+        }
+      }
       if (backoffUs > 0) {
         retrying.decrementAndGet(shard.number());
       }

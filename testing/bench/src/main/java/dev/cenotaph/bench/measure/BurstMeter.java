@@ -11,6 +11,7 @@ public final class BurstMeter {
   private final long fromUs;
   private final long toUs;
   private final LongAdder acknowledged = new LongAdder();
+  private final Latencies answers = new Latencies();
 
   public BurstMeter(WriteBurst burst, double durationS) {
     fromUs = (long) (burst.atS() * US_PER_S);
@@ -21,6 +22,17 @@ public final class BurstMeter {
     if (fromUs <= atUs && atUs < toUs) {
       acknowledged.increment();
     }
+  }
+
+  /** Notes how long one sending took to be accepted, without the retries before it. */
+  public void accepted(long sentAtUs, long waitUs) {
+    if (fromUs <= sentAtUs && sentAtUs < toUs) {
+      answers.add(waitUs);
+    }
+  }
+
+  public @Nullable Double answerMs(double percentile) {
+    return answers.percentileMs(percentile);
   }
 
   public long endUs() {

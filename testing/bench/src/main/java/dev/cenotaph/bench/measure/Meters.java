@@ -25,6 +25,10 @@ public final class Meters {
   public final Latencies sendDelay = new Latencies();
 
   public final LongAdder bystanderFailures = new LongAdder();
+
+  /** Writes that failed in the end, to a shard that a fault had left with too few copies. */
+  public final LongAdder excusedFailures = new LongAdder();
+
   public final LongAccumulator bystanderStallUs = new LongAccumulator(Math::max, 0);
   public final LongAdder jobsDone = new LongAdder();
   public final List<Window> windows = new CopyOnWriteArrayList<>();
