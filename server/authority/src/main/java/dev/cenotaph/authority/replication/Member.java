@@ -61,12 +61,13 @@ final class Member implements Group, AutoCloseable {
   /** Makes the calls into Ratis that can block. */
   private final ExecutorService appender;
 
-  /** This has two threads, because redialling can block one. */
+  /** This has three threads, because redialling and a canvass can each block one. */
   private final ScheduledExecutorService timer;
 
   private volatile @Nullable RatisServer server;
   private volatile @Nullable StartupDriver startup;
   private volatile @Nullable Seating seating;
+  private volatile @Nullable SnapElection snap;
   private volatile @Nullable Reign clearedReign;
   private volatile boolean caughtUp;
   private volatile boolean leaderSeen;
@@ -79,7 +80,7 @@ final class Member implements Group, AutoCloseable {
     peers = new Peers(memberConfig);
     gate = new StartupGate(memberConfig.config().name(), memberConfig::members);
     appender = Executors.newSingleThreadExecutor(threads(memberConfig.group() + "-append"));
-    timer = Executors.newScheduledThreadPool(2, threads(memberConfig.group() + "-timer-%d"));
+    timer = Executors.newScheduledThreadPool(3, threads(memberConfig.group() + "-timer-%d"));
   }
 
   void start() throws IOException {
@@ -88,8 +89,11 @@ final class Member implements Group, AutoCloseable {
     StartupDriver polling = new StartupDriver(memberConfig, gate, started, peers, bootId);
     Seating seats = new Seating(memberConfig, started, peers, readIndex, appender);
     seating = seats;
+    SnapElection election = new SnapElection(memberConfig, started, peers);
+    snap = election;
     startup = polling;
     every(TICK_MS, () -> tick(started, polling));
+    every(TICK_MS, election::step);
     every(TICK_MS, () -> seats.handOverIfUnfit(contact.deaf(members())));
     every(Contact.BETWEEN_CALLS.toMillis(), this::callOthers);
     every(Contact.BETWEEN_CALLS.toMillis(), clearance::refresh);
@@ -229,6 +233,21 @@ final class Member implements Group, AutoCloseable {
         ? notRunning()
         : CompletableFuture.completedFuture(
             describe(running).setCannotReachCaller(!contact.reaches(caller)).build());
+  }
+
+  /** Answers a member that has no leader. See {@link SnapElection}. */
+  CompletableFuture<Standing> answerCanvass() {
+    SnapElection election = snap;
+    return onAppender(
+        running -> {
+          LogPosition last = running.last();
+          return CompletableFuture.completedFuture(
+              describe(running)
+                  .setLacksLeader(election != null && election.lacksLeader())
+                  .setLastTerm(last.term())
+                  .setLastIndex(last.index())
+                  .build());
+        });
   }
 
   /** Answers any other poll. */

@@ -35,9 +35,7 @@ final class MembersService extends MembersGrpc.MembersImplBase {
     String caller = requireMember();
     Member member = group(request.getGroup());
     send(
-        (request.hasBootId()
-                ? member.report(caller, request)
-                : request.getBrief() ? member.greet(caller) : member.standing())
+        answer(member, caller, request)
             .thenApply(standing -> withNewer(member.members(), request, standing)),
         reply);
   }
@@ -67,6 +65,17 @@ final class MembersService extends MembersGrpc.MembersImplBase {
             .seatHere(request.getList())
             .thenApply(done -> SeatReply.getDefaultInstance()),
         reply);
+  }
+
+  private static CompletableFuture<Standing> answer(
+      Member member, String caller, PollRequest request) {
+    if (request.hasBootId()) {
+      return member.report(caller, request);
+    }
+    if (request.getCanvass()) {
+      return member.answerCanvass();
+    }
+    return request.getBrief() ? member.greet(caller) : member.standing();
   }
 
   private static Standing withNewer(Membership known, PollRequest request, Standing standing) {

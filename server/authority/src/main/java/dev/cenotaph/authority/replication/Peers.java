@@ -83,6 +83,14 @@ final class Peers implements AutoCloseable {
     return call(leader, MembersGrpc.getSeatMethod(), request).thenAccept(done -> {});
   }
 
+  /**
+   * Whether the last attempt to connect to a member has failed, as it does at once after a crash.
+   */
+  boolean cannotConnect(String member) {
+    ManagedChannel channel = channels.all().get(member);
+    return channel != null && channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE;
+  }
+
   /** Ends gRPC's wait before it dials a member that was down. */
   void redial() {
     channels

@@ -81,7 +81,11 @@ final class RaftPortGuard implements ServerInterceptor {
   }
 
   boolean hearsLeader() {
-    return System.nanoTime() - leaderHeardAt < LEADER_SILENT_AFTER.toNanos();
+    return leaderSilence().compareTo(LEADER_SILENT_AFTER) < 0;
+  }
+
+  Duration leaderSilence() {
+    return Duration.ofNanos(System.nanoTime() - leaderHeardAt);
   }
 
   <T> T betweenAppends(Io.Call<T> work) {

@@ -25,6 +25,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,10 @@ import org.slf4j.LoggerFactory;
 /** Presents a {@link Machine} to Ratis. If the machine or the log fails, the process halts. */
 final class RatisMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RatisMachine.class);
+
+  /** Ratis's own hooks for tests include none in a sync. */
+  static final String BEFORE_SYNC = "RatisMachine.flush";
+
   private static final Duration WHILE_SYNCING = Duration.ofMillis(1);
 
   /**
@@ -235,6 +240,7 @@ final class RatisMachine extends BaseStateMachine {
   /** Ratis calls this before each sync of its log. */
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
+    CodeInjectionForTesting.execute(BEFORE_SYNC, memberConfig.config().name(), null);
     orHalt("sync its log", logFolder::syncNewSegments);
     return CompletableFuture.completedFuture(null);
   }

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,8 @@ import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -181,11 +184,7 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
     boolean voted = term <= term() && !votedFor.toString().isEmpty();
     server.requestVote(
         RequestVoteRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId))
-                    .setRequestorId((voted ? votedFor : server.getId()).toByteString())
-                    .setReplyId(server.getId().toByteString()))
+            .setServerRequest(requestFrom(voted ? votedFor : server.getId()))
             .setCandidateTerm(Math.max(term, term()))
             .build());
   }
@@ -266,6 +265,36 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
           }
           return term() > spentTerm;
         });
+  }
+
+  Duration leaderSilence() {
+    return guard.leaderSilence();
+  }
+
+  /** Ratis allows that only to a follower whose log reaches into its present term. */
+  boolean canStandAtOnce() {
+    return stands() && division.getInfo().isFollower() && last().term() == term();
+  }
+
+  /** Stands with no timer and no pre-vote, as if its leader had handed over to it. */
+  void standAtOnce() {
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(requestFrom(leader().map(RaftPeerId::valueOf).orElse(server.getId())))
+            .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(term()))
+            .build();
+    var unused =
+        guard.betweenAppends(
+            () ->
+                canStandAtOnce()
+                    && server.startLeaderElection(request).getServerReply().getSuccess());
+  }
+
+  private RaftRpcRequestProto.Builder requestFrom(RaftPeerId member) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId))
+        .setRequestorId(member.toByteString())
+        .setReplyId(server.getId().toByteString());
   }
 
   /** Whether the member would stand in an election. */
@@ -392,6 +421,17 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
 
   Optional<String> leader() {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  /** How far a majority has synced the log without this member, or -1 unless it leads. */
+  long syncedByOthers() {
+    long[] matched = division.getInfo().getFollowerMatchIndices();
+    int majority = matched == null ? 1 : (matched.length + 1) / 2 + 1;
+    if (matched == null || matched.length < majority) {
+      return -1;
+    }
+    Arrays.sort(matched);
+    return matched[matched.length - majority];
   }
 
   long commitIndex() {

@@ -33,6 +33,7 @@ final class Seating {
   private final Peers peers;
   private final ReadIndex readIndex;
   private final Executor blocking;
+  private final LeaderPace pace = new LeaderPace();
   private CompletableFuture<Void> handing = CompletableFuture.completedFuture(null);
 
   Seating(
@@ -108,10 +109,23 @@ final class Seating {
 
   /**
    * A node that is joining or leaving can win an election, but the store nodes do not call it. A
-   * {@linkplain Contact#deaf deaf} one gets no commands from the other members.
+   * {@linkplain Contact#deaf deaf} one gets no commands from the other members, and one with a
+   * {@linkplain LeaderPace slow disk} delays them all. To be called at each tick.
    */
   void handOverIfUnfit(boolean deaf) {
-    if (server.leads() && (deaf || !memberConfig.members().names().contains(self))) {
+    if (!server.leads()) {
+      pace.forget();
+      return;
+    }
+    boolean slow =
+        pace.tick(server.last().index(), server.log().getFlushIndex(), server.syncedByOthers());
+    if (slow) {
+      LOG.warn(
+          "This node's disk is slower than the others', so it stops leading the {} group",
+          memberConfig.group());
+      pace.forget();
+    }
+    if (slow || deaf || !memberConfig.members().names().contains(self)) {
       var unused = handOver();
     }
   }

@@ -2,52 +2,37 @@ package dev.cenotaph.authority.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cenotaph.core.KnownBug;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A shard's takeover needs two commits, so a slow leader of the authority delays it. */
+/** A shard's takeover needs two commits, so a slow leader of the authority would delay it. */
 class SlowLeaderTest {
-  /** Ratis has no hook in a sync, so each of the leader's appends waits instead. */
-  private static final String APPEND = "RaftServerImpl.appendTransaction";
-
   @TempDir Path root;
-  private volatile String slow = "";
 
+  /** An election may come by chance, but not for each of several leaders in turn. */
   @Test
   void aLeaderWhoseLogIsSlowHandsOver() throws Exception {
-    var waits = new AtomicInteger();
-    CodeInjectionForTesting.put(
-        APPEND,
-        (local, remote, arguments) -> {
-          if (local.toString().equals(slow)) {
-            waits.incrementAndGet();
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
-          }
-          return true;
-        });
     try (Cluster cluster = new Cluster(root, 3).startAll()) {
-      // An election may come by chance, but not for each of several leaders in turn.
-      var stayed = new AtomicBoolean();
-      for (int turn = 0; turn < 10 && !stayed.get(); turn++) {
+      for (int turn = 0; turn < 3; turn++) {
         int leader = cluster.leader();
-        slow = cluster.config(leader).name();
-        for (int i = 0; i < 8; i++) {
-          cluster.commit(leader, "command");
-        }
-        stayed.set(cluster.fence(leader).leads());
-      }
+        String slow = cluster.config(leader).name();
+        var mended = new CompletableFuture<Boolean>();
+        CodeInjectionForTesting.put(
+            RatisMachine.BEFORE_SYNC,
+            (local, remote, arguments) -> local.equals(slow) && mended.join());
+        try {
+          cluster.commit((leader + 1) % 3, "command");
 
-      assertThat(waits).hasPositiveValue();
-      KnownBug.expectedToFail("known-36", () -> assertThat(stayed).isFalse());
-    } finally {
-      CodeInjectionForTesting.remove(APPEND);
+          assertThat(cluster.fence(leader).leads()).isFalse();
+        } finally {
+          mended.complete(true);
+          CodeInjectionForTesting.remove(RatisMachine.BEFORE_SYNC);
+        }
+        cluster.read(leader);
+      }
     }
   }
 }
