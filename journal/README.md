@@ -176,6 +176,7 @@ describes the product as it is.
 - [Keeping records as bytes until they are in the engine](records-as-bytes.md)
 - [Beside Kafka](beside-kafka.md)
 - [Takeovers and overload on a full machine](peak-takeovers.md)
+- [Short waits under overload](overload.md)
 - [One round of syncs](one-round-of-syncs.md)
 - [One budget for a node's background I/O](disk-budget.md)
 - [Writing a value once on each node](values-written-once.md)

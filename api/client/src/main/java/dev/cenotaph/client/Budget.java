@@ -33,6 +33,11 @@ final class Budget {
     return bytes + (long) writes * Limits.WRITE_OVERHEAD_BYTES >= windowBytes;
   }
 
+  /** See {@link Congestion#hasExcess}. */
+  synchronized boolean hasExcess(long nowNanos) {
+    return congestion.hasExcess(nowNanos);
+  }
+
   /** Takes a node's word on how much it wants to have unanswered. */
   void window(long newBytes) {
     windowBytes = newBytes;

@@ -342,6 +342,7 @@ final class WriteStream {
             .setFirstId(firstId)
             .setShard(route.scope().shard())
             .setPacked(packed)
+            .setExcess(budget.hasExcess(nowNanos))
             .setTimeoutMs(Ints.saturatedCast(Math.max(0, NANOSECONDS.toMillis(leftNanos)) + 1))
             .setSender(
                 sender.toBuilder().setSettledBelow(sent.settledBelow()).setResent(!on.caughtUp));

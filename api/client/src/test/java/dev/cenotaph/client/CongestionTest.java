@@ -1,7 +1,6 @@
 package dev.cenotaph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,6 +15,12 @@ class CongestionTest {
   private final Congestion congestion = new Congestion();
   private final Queue<Long> sentAt = new ArrayDeque<>();
   private int windowWrites = 30_000;
+
+  /**
+   * What the node names while the client has an excess. {@code OverloadWindowTest} has its part.
+   */
+  private int excessWindowWrites = 5000;
+
   private long leastWaitMs;
   private long now;
   private long accepted;
@@ -26,13 +31,14 @@ class CongestionTest {
   @ValueSource(ints = {0, 400})
   void aBurstGetsAllOfTheCapacityAndSoonLeavesNoBacklog(int leastWaitMs) {
     this.leastWaitMs = leastWaitMs;
+    excessWindowWrites += 50 * leastWaitMs;
     run(5000, 10, 50);
     run(2000, 150, 50);
     accepted = 0;
     run(10_000, 150, 50);
 
     assertThat(accepted).isEqualTo(10_000 * 50);
-    assertThat(lastWaitMs).isLessThanOrEqualTo(1010);
+    assertThat(lastWaitMs).isLessThanOrEqualTo(leastWaitMs + 105);
 
     turnedAway = 0;
     run(2000, 10, 50);
@@ -47,12 +53,12 @@ class CongestionTest {
     run(10_000, 150, 50);
 
     assertThat(accepted).isEqualTo(10 + 9_999 * 50);
-    expectedToFail(() -> assertThat(lastWaitMs).isLessThanOrEqualTo(105));
+    assertThat(lastWaitMs).isLessThanOrEqualTo(105);
 
     turnedAway = 0;
     run(200, 10, 50);
 
-    expectedToFail(() -> assertThat(sentAt.element()).isEqualTo(now));
+    assertThat(sentAt.element()).isEqualTo(now);
     assertThat(turnedAway).isZero();
   }
 
@@ -60,12 +66,15 @@ class CongestionTest {
   void aSmallExcessIsFoundToo() {
     run(30_000, 51, 50);
 
-    expectedToFail(() -> assertThat(lastWaitMs).isLessThanOrEqualTo(105));
+    assertThat(lastWaitMs).isLessThanOrEqualTo(105);
   }
 
-  /** The client does not depend on the module that has {@code KnownBug}. */
-  private static void expectedToFail(Runnable goal) {
-    assertThatThrownBy(goal::run, "peak-1 no longer shows").isInstanceOf(AssertionError.class);
+  @Test
+  void theUsualRateDoesNotShieldABurstThatTheShardCannotMatch() {
+    run(5000, 40, 50);
+    run(6000, 100, 50);
+
+    assertThat(lastWaitMs).isLessThanOrEqualTo(105);
   }
 
   @Test
@@ -83,7 +92,7 @@ class CongestionTest {
       run(1000, sentPerMs, 50);
       assertThat(lastWaitMs).isLessThan(8000);
     }
-    assertThat(lastWaitMs).isLessThanOrEqualTo(1010);
+    assertThat(lastWaitMs).isLessThanOrEqualTo(105);
   }
 
   @ParameterizedTest
@@ -114,6 +123,7 @@ class CongestionTest {
   void aShardWhoseEveryAnswerIsSlowIsKeptBusy() {
     leastWaitMs = 1500;
     windowWrites = 100_000;
+    excessWindowWrites = windowWrites;
     run(40_000, 100, 50);
     accepted = 0;
     run(10_000, 100, 50);
@@ -125,6 +135,7 @@ class CongestionTest {
   @Test
   void aLargeWindowDoesNotLetWaitsPassFiveSeconds() {
     windowWrites = Integer.MAX_VALUE;
+    excessWindowWrites = windowWrites;
     run(5000, 10, 50);
     run(30_000, 150, 50);
 
@@ -161,7 +172,8 @@ class CongestionTest {
         accepted++;
       }
       for (int i = 0; i < sentPerMs; i++) {
-        if (congestion.hasRoom(sentAt.size(), sentAt.size() >= windowWrites, now)) {
+        int window = congestion.hasExcess(now) ? excessWindowWrites : windowWrites;
+        if (congestion.hasRoom(sentAt.size(), sentAt.size() >= window, now)) {
           sentAt.add(now);
         } else {
           turnedAway++;

@@ -21,7 +21,7 @@ record ChargedOutcomes(WriteShares.Share share, Outcomes told) implements Outcom
 
   @Override
   public void accepted(List<Write> writes) {
-    share.release(bytes(writes));
+    share.accepted(bytes(writes));
     told.accepted(writes);
   }
 

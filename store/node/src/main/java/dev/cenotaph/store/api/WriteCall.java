@@ -158,7 +158,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       // A sender writes to one shard, whose copy turns away any write that is not its own.
       int shard = batch.hasShard() ? batch.getShard() : writes.shard(0, map);
       noteSender(shard, batch);
-      submit(shard, writes);
+      submit(shard, writes, batch.getExcess());
     }
   }
 
@@ -230,11 +230,12 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     answered(writes.size());
   }
 
-  private void submit(int shard, Batch writes) {
+  private void submit(int shard, Batch writes, boolean excess) {
     long bytes = ChargedOutcomes.bytes(writes);
     WriteShares.Share share;
     synchronized (this) {
       share = shareByShard.computeIfAbsent(shard, shares::apply);
+      share.excess(excess);
       if (unansweredBytes >= MAX_UNANSWERED_BYTES || !share.take(bytes)) {
         reject(writes, TOO_MUCH_IN_FLIGHT);
         return;

@@ -22,8 +22,12 @@ final class WriteShares {
   /** What the tokens have in flight for one shard. */
   private static final class Pool {
     private final Map<String, Held> byToken = new HashMap<>();
+    private final OverloadWindow overload = new OverloadWindow(System.nanoTime());
     private long total;
     private int busyStreams;
+
+    /** Those of the busy streams whose callers have an excess. */
+    private int excessStreams;
   }
 
   private static final class Held {
@@ -35,6 +39,7 @@ final class WriteShares {
     private final Pool pool;
     private final Held token;
     private long bytes;
+    private boolean excess;
 
     private Share(Pool pool, Held token) {
       this.pool = pool;
@@ -52,6 +57,23 @@ final class WriteShares {
       }
     }
 
+    /** Takes the caller's word on whether it sends more than the shard can take. */
+    void excess(boolean now) {
+      synchronized (pool) {
+        count(-1);
+        excess = now;
+        count(1);
+      }
+    }
+
+    /** Gives back what writes held that are now stored. */
+    void accepted(long fewer) {
+      synchronized (pool) {
+        pool.overload.accepted(fewer, pool.total, pool.excessStreams > 0, System.nanoTime());
+        release(fewer);
+      }
+    }
+
     /** Gives back up to so much. */
     void release(long fewer) {
       synchronized (pool) {
@@ -59,18 +81,30 @@ final class WriteShares {
       }
     }
 
-    /** The shard's streams that have writes in flight get equal parts. */
+    /**
+     * The shard's streams that have writes in flight get equal parts, and those with an excess
+     * share less.
+     */
     long windowBytes() {
       synchronized (pool) {
-        return WINDOWS_BYTES / (pool.busyStreams + (bytes == 0 ? 1 : 0));
+        int idle = bytes == 0 ? 1 : 0;
+        long part = WINDOWS_BYTES / (pool.busyStreams + idle);
+        return excess ? Math.min(part, pool.overload.bytes() / (pool.excessStreams + idle)) : part;
       }
     }
 
     private void add(long change) {
-      pool.busyStreams += Long.signum(bytes + change) - Long.signum(bytes);
+      count(-1);
       bytes += change;
+      count(1);
       token.bytes += change;
       pool.total += change;
+    }
+
+    private void count(int sign) {
+      int busy = sign * Long.signum(bytes);
+      pool.busyStreams += busy;
+      pool.excessStreams += excess ? busy : 0;
     }
   }
 

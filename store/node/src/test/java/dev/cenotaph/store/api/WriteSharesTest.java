@@ -3,12 +3,36 @@ package dev.cenotaph.store.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.participant.Settings;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteSharesTest {
   private static final int BATCH_BYTES = 64 << 10;
+
+  @Test
+  void onlyStreamsWithAnExcessGetASmallWindow() {
+    WriteShares shares = new WriteShares();
+    WriteShares.Share calm = shares.open("a", 0);
+    WriteShares.Share one = shares.open("b", 0);
+    WriteShares.Share other = shares.open("b", 0);
+    Stream.of(calm, one, other).forEach(share -> share.take(1));
+    long large = calm.windowBytes();
+
+    one.excess(true);
+    long small = one.windowBytes();
+    other.excess(true);
+
+    assertThat(small).isLessThan(large / 4);
+    assertThat(one.windowBytes()).isEqualTo(small / 2);
+    assertThat(calm.windowBytes()).isEqualTo(large);
+
+    other.excess(false);
+
+    assertThat(one.windowBytes()).isEqualTo(small);
+    assertThat(other.windowBytes()).isEqualTo(large);
+  }
 
   @Test
   void onlyStreamsWithWritesInFlightShareTheWindow() {

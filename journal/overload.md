@@ -1,0 +1,42 @@
+# Short waits under overload
+
+## The problem
+
+An overloaded shard made the writes that it let in wait for 1 to 5 s. The client allowed a second of the shard's pace, or the node's window of 64 MiB, which is about 190,000 small writes.
+The goal is that the shard keeps 90% of its capacity and answers within 250 ms. By Little's law those conflict only if a commit itself takes longer than that.
+[An earlier limit](peak-takeovers.md#a-limit-must-not-be-worked-out-from-the-rate-that-it-limits) of 100 ms of the pace had lost a third of the throughput in just that case.
+
+## Who sets the limit
+
+These were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| Each client allows a fixed time of its own pace | Once a commit takes longer than that time, each round lowers the pace, and the pace lowers the limit. |
+| Each client tries a longer time, and keeps it if it writes more | One client among many always writes more, at the others' cost. They all end at the longest time. |
+| Each client learns the commit's time from its waits | Clients learn different times, and the one with the longest takes the whole shard. |
+| The node names a small window to every stream | A busy client among idle ones is throttled in normal times, and so is a takeover's backlog. The node cannot see a queue that lies in its sockets. |
+| **The client says that it has an excess, and the node names a small window to those that do** | Chosen. Only the client knows its usual rate, and only the node sees the sum. A client at its usual rate is untouched. |
+
+## How the node finds the window
+
+Both forms ran against a modelled shard whose pace is redrawn every 20 to 300 ms. The figures are the share of its capacity that it reached, and the mean wait.
+
+| Commits take | The pace varies by | Remember the best pace, and widen when the rate is 12% below it | The same, remembering more slowly | Narrow and wide by turns |
+|---|---|---|---|---|
+| 20 ms | 50% | 99%, 259 ms | 99%, 155 ms | 99%, 179 ms |
+| 20 ms | 90% | 99%, **1,473 ms** | 99%, 215 ms | 99%, 236 ms |
+| 400 ms | 0 | 92%, 422 ms | 91%, 412 ms | 94%, 475 ms |
+| 300 ms | 50% | 94%, 570 ms | **78%**, 338 ms | 93%, 411 ms |
+
+A remembered pace is biased either way. A chance dip is followed by a recovery, which looks as if the wider window had helped, so the queue creeps up.
+If the memory is slow enough to stop that, each unlucky trial lowers the pace for good. Comparing a wide turn with the next narrow one has no memory, so chance only makes it wander.
+Each turn must leave out its first wait. Otherwise half of a slow shard's turn has the other window's writes, and the two look alike.
+
+The price is that a shard whose commits suddenly take 1.5 s needs over a minute to get its window back. A client's usual rate is not affected meanwhile, unless it has an excess too.
+`OverloadWindowTest` has these cases.
+
+## The client's part
+
+A burst at twice a usual rate of 80% of capacity was shielded by that usual rate, until it was 5 s behind. So the usual rate now also stops counting once the waits have grown for two seconds in which the shard did as much as ever.
+That finds an excess of 2% too. The three expected failures in `CongestionTest` now pass.
