@@ -17,7 +17,7 @@ final class Route {
   enum Ground {
     /** It is the shard's first copy, and nothing better is known. */
     GUESS,
-    /** The shard map names it. */
+    /** The shard map names it, as the primary or as the copy that is taking over. */
     MAP,
     /** It has answered as the primary. */
     ANSWER
@@ -92,12 +92,14 @@ final class Route {
       state = newest;
       copies = newest.getCopiesList().stream().map(copy -> nodes.apply(copy.getNode())).toList();
       boolean stale = !copies.contains(choice.node);
-      // Until a claimant has become the primary it would only turn requests away.
-      if (!stale && (!takenOver || newest.getPrimary().isEmpty())) {
+      // A claimant keeps the writes that it gets until it serves.
+      String next =
+          newest.getPrimary().isEmpty() ? newest.getClaimant().getNode() : newest.getPrimary();
+      if (!stale && (!takenOver || next.isEmpty())) {
         return;
       }
       choice =
-          copy(newest.getPrimary())
+          copy(next)
               .map(primary -> new Choice(primary, Ground.MAP))
               .orElseGet(() -> new Choice(copies.get(0), Ground.GUESS));
     }

@@ -165,6 +165,27 @@ class TakeoverTest {
   }
 
   @Test
+  void writesGoToAClaimantBeforeTheMapNamesIt() throws Exception {
+    StoreClient docs = docs(OPTIONS);
+    first.staySilent();
+    List<CompletableFuture<Outcome>> outcomes = write(docs, 1000, 1010);
+    await().until(() -> first.writes.size() == 10);
+
+    map.change(
+        shards -> {
+          var shard = shards.getShardsBuilder(0);
+          shard
+              .clearPrimary()
+              .setEpoch(shard.getEpoch() + 1)
+              .getClaimantBuilder()
+              .setNode("docs-1");
+        });
+
+    assertThat(Futures.all(outcomes, outcome -> outcome).get()).containsOnly(Outcomes.ACCEPTED);
+    assertThat(second.writes).hasSize(10);
+  }
+
+  @Test
   void aPrimaryThatHasBecomeReadyGetsAllTheWritesBeforeItHasStoredAny() throws Exception {
     StoreClient docs = docs(OPTIONS);
     first.staySilent();

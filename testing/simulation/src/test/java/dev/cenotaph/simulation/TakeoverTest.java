@@ -117,6 +117,24 @@ class TakeoverTest extends ShardScript {
     assertThat(shard.state().getEpoch()).isEqualTo(epoch + 1);
   }
 
+  @RepeatedTest(ShardScript.SEEDS)
+  void aClaimantKeepsWritesWaitingUntilItServes() {
+    List<Dam> noClaims = List.of(dam(b, null), dam(c, null));
+    a.program().copyLog().giveWay("the test asks for it");
+    await(() -> isTakingOver(b) || isTakingOver(c));
+    StoreHost claimant = isTakingOver(b) ? b : c;
+    var served = claimant.program().copyLog().takeoverEnded().thenApply(ended -> serves(claimant));
+
+    noClaims.forEach(Dam::open);
+    await(served::isDone);
+
+    assertThat(served).isCompletedWithValue(true);
+  }
+
+  private static boolean isTakingOver(StoreHost copy) {
+    return !copy.program().copyLog().takeoverEnded().isDone();
+  }
+
   /** The first few syncs may by chance make a follower look quick. */
   @RepeatedTest(ShardScript.SEEDS)
   void aShardDoesNotKeepMovingIfEveryDiskIsSlow() {

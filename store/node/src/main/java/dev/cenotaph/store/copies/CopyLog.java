@@ -226,6 +226,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     return term == null ? null : term.writer();
   }
 
+  /** Completes once this copy serves, or is not trying to take over. */
+  public CompletableFuture<Void> takeoverEnded() {
+    CopyRole now = role;
+    return now == null ? CompletableFuture.completedFuture(null) : now.takeoverEnded();
+  }
+
   /** See {@link ReadRounds}. It fails with {@link NotPrimaryException}. */
   public CompletableFuture<Void> confirmPrimary() {
     CopyRole now = role;

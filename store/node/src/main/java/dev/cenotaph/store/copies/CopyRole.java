@@ -67,6 +67,7 @@ final class CopyRole implements Election.Owner {
   private volatile long epoch;
   private volatile @Nullable LeaderTerm term;
   private volatile boolean stopped;
+  private volatile CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
   private boolean leaving;
   private long handedOverIn = -1;
   private long handedOverAtNanos;
@@ -114,6 +115,21 @@ final class CopyRole implements Election.Owner {
   @Nullable LeaderTerm serving() {
     LeaderTerm now = term;
     return now != null && now.isServing() ? now : null;
+  }
+
+  /** Completes once this copy serves, or is not trying to. Any thread may call. */
+  CompletableFuture<Void> takeoverEnded() {
+    return takeover.copy();
+  }
+
+  @Override
+  public void reviewTakeover() {
+    boolean underWay = !stopped && serving() == null && (term != null || election.underWay());
+    if (!underWay) {
+      takeover.complete(null);
+    } else if (takeover.isDone()) {
+      takeover = new CompletableFuture<>();
+    }
   }
 
   /** The node that leads, as far as this copy can tell. Any thread may call. */
@@ -253,6 +269,10 @@ final class CopyRole implements Election.Owner {
     }
     election.tick();
     seekPrimary();
+    reviewTakeover();
+    if (term == null && watch.primary() != null && watch.untilSilent().compareTo(TICK) < 0) {
+      loop.schedule(watch.untilSilent(), this::seekPrimary);
+    }
     if (isObsolete()) {
       host.wipe();
     }
@@ -269,7 +289,7 @@ final class CopyRole implements Election.Owner {
   }
 
   private void seekPrimary() {
-    if (standsAside() || isDamaged() || term != null) {
+    if (stopped || standsAside() || isDamaged() || term != null) {
       return;
     }
     if (handedOverIn == epoch && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
@@ -414,6 +434,7 @@ final class CopyRole implements Election.Owner {
   void stop() {
     stopped = true;
     resign();
+    reviewTakeover();
     if (keeper != null) {
       keeper.stop();
     }

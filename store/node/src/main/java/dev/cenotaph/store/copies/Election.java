@@ -59,6 +59,9 @@ final class Election {
     CompletableFuture<Void> change(ShardChange.Builder change);
 
     void won(Win win);
+
+    /** Says that the copy has begun to take over, or to serve. */
+    void reviewTakeover();
   }
 
   /** See {@link Coverage#isVouchedFor}. */
@@ -169,6 +172,7 @@ final class Election {
       return;
     }
     stage = Stage.CLAIMING;
+    owner.reviewTakeover();
     ShardState before = owner.state();
     var claim = ShardChange.Claim.newBuilder().setBy(peers.self());
     owner.change(ShardChange.newBuilder().setClaim(claim)).thenRun(() -> claimed(before));

@@ -266,6 +266,7 @@ final class LeaderTerm {
     if (!ended.isDone()) {
       keeper.context.target().data().open();
       serving = true;
+      copy.reviewTakeover();
       LOG.info("Leading shard {} from offset {}", peers.shard(), keeper.log.committedOffset());
     }
   }

@@ -46,6 +46,11 @@ final class PrimaryWatch {
     return clock.getAsLong() - heardNanos < SILENCE.toNanos() ? primary : null;
   }
 
+  /** How long until the primary counts as silent, if it is not heard again. */
+  synchronized Duration untilSilent() {
+    return SILENCE.minusNanos(clock.getAsLong() - heardNanos);
+  }
+
   /** Whether the primary was heard so lately that its silence cannot be due soon. */
   synchronized boolean isFresh() {
     return primary != null && clock.getAsLong() - heardNanos < SILENCE.toNanos() / 2;

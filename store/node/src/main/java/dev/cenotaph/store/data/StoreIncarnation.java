@@ -135,13 +135,18 @@ public final class StoreIncarnation implements OpenData, Closeable {
     heldModulus = portion.modulus();
   }
 
-  /** Fills a new data folder with the rows, and gives it this marker. */
-  public synchronized void snapshot(Path folder, LogMarker marker) throws IOException {
-    if (closed) {
-      throw new CancellationException("The node is closing its data");
-    }
-    try (var unused = disk.dueIn(Backups.LONGEST_FLUSH)) {
-      engine.snapshot(folder, marker);
+  /**
+   * Fills a new data folder with the rows, and gives it this marker. A split's writes or a repair
+   * wait for that, and so for any checkpoint or backup that is under way.
+   */
+  public void snapshot(Path folder, LogMarker marker) throws IOException {
+    try (var unused = disk.hurry()) {
+      synchronized (this) {
+        if (closed) {
+          throw new CancellationException("The node is closing its data");
+        }
+        engine.snapshot(folder, marker);
+      }
     }
   }
 

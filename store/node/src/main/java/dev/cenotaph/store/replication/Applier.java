@@ -58,7 +58,10 @@ public final class Applier implements ChangeSink {
     }
     queue.add(pending);
     newest = pending.applied();
-    if (waitingRecords.addAndGet(changes.size()) >= BATCH_RECORDS || !gathering.get()) {
+    // A call with no records asks when the earlier ones are applied, as a takeover does.
+    if (waitingRecords.addAndGet(changes.size()) >= BATCH_RECORDS
+        || changes.isEmpty()
+        || !gathering.get()) {
       schedule();
     }
     return pending.applied();

@@ -103,6 +103,11 @@ public final class WritableCopy implements NodeRole {
 
   @Override
   public ShardWriter writer() {
+    CompletableFuture<Void> takeover = current.log().takeoverEnded();
+    return takeover.isDone() ? presentWriter() : new ParkedWriter(takeover, this::presentWriter);
+  }
+
+  private ShardWriter presentWriter() {
     CopyIncarnation now = current;
     GroupCommit log = now.log().writer();
     if (now.log().loss() == null) {
