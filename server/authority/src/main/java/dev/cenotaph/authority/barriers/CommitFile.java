@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.barriers;
 
+import com.google.common.primitives.Bytes;
 import dev.cenotaph.authority.rpc.v1.HeardCommits;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.stores.CopyId;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ public final class CommitFile implements AutoCloseable {
   private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
   private static final Duration LATE_WRITE_AFTER = Duration.ofMillis(100);
   private static final int SECTOR_BYTES = 512;
+  private static final int SECTORS_PER_PAGE = 8;
   private static final int LENGTH_AT = 4;
   private static final int RECORD_AT = 8;
 
@@ -47,19 +50,29 @@ public final class CommitFile implements AutoCloseable {
   /** Those of the unsynced whose sync is under way. */
   private final Map<CopyId, HeardCommits> written = new HashMap<>();
 
-  private final Map<CopyId, Long> sectors = new HashMap<>();
+  private final Map<CopyId, Integer> sectors = new HashMap<>();
   private final AtomicBoolean lateWriteIsDue = new AtomicBoolean();
   private volatile Consumer<CopyId> syncListener = copy -> {};
-  private long nextSector;
+
+  /** What the file holds, or is about to. */
+  private byte[] image;
+
+  private int nextSector;
   private boolean retryIsDue;
   private boolean warned;
 
   public CommitFile(Disk folder) {
     file = folder.open(NAME);
     writeSoon = Replica.coalesced(writes, this::write);
-    for (; nextSector < file.size() / SECTOR_BYTES; nextSector++) {
-      load(ByteBuffer.wrap(file.read(nextSector * SECTOR_BYTES, SECTOR_BYTES)));
+    int sectorsAtStart = Math.toIntExact(file.size() / SECTOR_BYTES);
+    image = file.read(0, sectorsAtStart * SECTOR_BYTES);
+    for (; nextSector < sectorsAtStart; nextSector++) {
+      load(sector(nextSector));
     }
+  }
+
+  private ByteBuffer sector(int number) {
+    return ByteBuffer.wrap(image).slice(number * SECTOR_BYTES, SECTOR_BYTES);
   }
 
   private void load(ByteBuffer sector) {
@@ -116,7 +129,7 @@ public final class CommitFile implements AutoCloseable {
     }
     written.putAll(batch);
     try {
-      syncs.write(file, () -> batch.forEach(this::writeSector), () -> noteSynced(batch));
+      syncs.write(file, () -> writeSectors(batch), () -> noteSynced(batch));
     } catch (UncheckedIOException e) {
       retryLater(e);
     }
@@ -129,11 +142,26 @@ public final class CommitFile implements AutoCloseable {
     batch.keySet().forEach(syncListener);
   }
 
-  private void writeSector(CopyId copy, HeardCommits heard) {
+  /** The disk is given whole pages anyway, so neighbouring pages' changes share a system call. */
+  private void writeSectors(Map<CopyId, HeardCommits> batch) {
+    BitSet pages = new BitSet();
+    batch.forEach((copy, heard) -> pages.set(encode(copy, heard) / SECTORS_PER_PAGE));
+    for (int page = pages.nextSetBit(0), end; page >= 0; page = pages.nextSetBit(end)) {
+      end = pages.nextClearBit(page);
+      int from = page * SECTORS_PER_PAGE * SECTOR_BYTES;
+      int to = Math.min(end * SECTORS_PER_PAGE, nextSector) * SECTOR_BYTES;
+      file.write(ByteBuffer.wrap(image).slice(from, to - from), from);
+    }
+  }
+
+  /** Returns the number of the copy's sector. */
+  private int encode(CopyId copy, HeardCommits heard) {
+    int number = sectors.computeIfAbsent(copy, first -> nextSector++);
+    image = Bytes.ensureCapacity(image, nextSector * SECTOR_BYTES, image.length);
     byte[] record = heard.toByteArray();
-    ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
+    ByteBuffer sector = sector(number).put(0, new byte[SECTOR_BYTES]);
     sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));
-    file.write(sector, sectors.computeIfAbsent(copy, first -> nextSector++) * SECTOR_BYTES);
+    return number;
   }
 
   /** The member goes on answering barriers, and writes are confirmed by the others' files. */

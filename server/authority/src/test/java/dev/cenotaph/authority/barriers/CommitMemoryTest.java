@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -139,6 +140,29 @@ class CommitMemoryTest extends AuthorityFixture {
           assertThat(memory.ofShard(next)).containsExactly(at(7), in(10, 4));
           assertThat(memory.newest(incarnation("ledger-0", 3))).contains(in(10, 4));
           assertThat(memory.ofShard(incarnation("ledger-1", 2))).containsExactly(at(3));
+        });
+  }
+
+  @Test
+  void aFewChangesAmongManyCopiesLeaveTheOthersAsTheyWere(@TempDir Path dir) throws IOException {
+    List<Incarnation> copies =
+        IntStream.range(0, 70).mapToObj(shard -> ofShard("ledger-0", shard)).toList();
+    afterRestart(dir, memory -> copies.subList(0, 60).forEach(copy -> memory.note(copy, at(3))));
+    afterRestart(
+        dir,
+        memory ->
+            copies.stream()
+                .filter(copy -> copy.getShard() % 23 == 0)
+                .forEach(copy -> memory.note(copy, at(5))));
+
+    afterRestart(
+        dir,
+        memory -> {
+          for (Incarnation copy : copies) {
+            int shard = copy.getShard();
+            assertThat(memory.newest(copy).map(LogMark::getOffset).orElse(0L))
+                .isEqualTo(shard % 23 == 0 ? 5 : shard < 60 ? 3 : 0);
+          }
         });
   }
 
