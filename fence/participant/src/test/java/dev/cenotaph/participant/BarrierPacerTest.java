@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.protocol.v1.LogMark;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,18 +58,41 @@ class BarrierPacerTest extends Scenario {
   }
 
   @Test
-  void aStragglerWaitsHalfAnIntervalAndTheNextAWholeOne() {
+  void aBurstsMarkLeavesAtOnce() {
+    burst();
+    pass(8);
+    burst();
+    pass(1);
+
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    CompletableFuture<Void> heard = node.logMarks().commitsHeard();
+    pass(0);
+
+    assertThat(heard).isDone();
+  }
+
+  @Test
+  void roundsStayOneAndAHalfMillisecondsApartOnAverage() {
+    burst();
+    pass(8);
+    authority.barriersToMembers = 0;
+
+    for (int ms = 0; ms < 200; ms++) {
+      burst();
+      var unused = node.logMarks().commitsHeard();
+      pass(1);
+    }
+
+    assertThat(authority.barriersToMembers / 2).isBetween(130, 137);
+  }
+
+  @Test
+  void aStragglerWaitsOnlyForOthersOfItsKind() {
     burst();
     pass(0);
     Batch straggler = send();
     pass(1);
     assertThat(straggler.admitted).hasSize(1);
-
-    Batch next = send();
-    pass(1);
-    assertThat(next.admitted).isEmpty();
-    pass(1);
-    assertThat(next.admitted).hasSize(1);
   }
 
   private Batch send() {

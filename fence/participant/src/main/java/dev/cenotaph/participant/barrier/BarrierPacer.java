@@ -11,7 +11,8 @@ import java.time.Duration;
  *
  * <p>While writes come in bursts, a request waits briefly for the rest of its burst. Clients flush
  * on a common schedule, so one round can serve them all, provided that it does not leave with the
- * first write or get used up by a read just before.
+ * first write or get used up by a read just before. Its mark needs a second round, so the spacing
+ * is then a little closer, and holds only on average.
  */
 public final class BarrierPacer {
   private static final long SHARING_MEMORY_NANOS = Duration.ofMillis(250).toNanos();
@@ -52,9 +53,11 @@ public final class BarrierPacer {
     if (callers > 1) {
       sharedUntil = now + SHARING_MEMORY_NANOS;
     }
-    long gapNanos = now - sharedUntil < 0 ? intervalNanos : intervalNanos / HASTE_WHEN_ALONE;
-    // After a lull the next round may follow sooner, for the stragglers of a burst.
-    allowedAt = now + gapNanos - Math.min(now - allowedAt, gapNanos / 2);
+    boolean bursts = now - burstsUntil < 0;
+    long sharedNanos = bursts ? intervalNanos * 3 / 4 : intervalNanos;
+    long gapNanos = now - sharedUntil < 0 ? sharedNanos : intervalNanos / HASTE_WHEN_ALONE;
+    // After a lull the next rounds may follow sooner, for a burst's mark and its stragglers.
+    allowedAt = now + gapNanos - Math.min(now - allowedAt, bursts ? 2 * gapNanos : gapNanos / 2);
   }
 
   /** When a round that is wanted at this time may be sent. */
