@@ -196,6 +196,29 @@ public final class Catalog {
   }
 
   /**
+   * What a report says of an erasure. It makes one read for each store's first confirmation, and
+   * none for its counts or purges.
+   *
+   * @param erasure has only the times of the request and the first answer, the kept rows, and the
+   *     pending and weaker stores
+   */
+  public record Outline(Erasure erasure, int lapses) {}
+
+  public Outline outline(Entry entry) {
+    List<Duty> duties = completion.duties(entry.id, entry.subject);
+    Erasure.Builder erasure =
+        Erasure.newBuilder()
+            .setId(entry.id)
+            .setRequestedAtMs(RequestTerms.undated(entry.intent) ? 0 : requestedAtMs(entry))
+            .setFirstAnsweredAtMs(settledAtMs(entry, duties))
+            .addAllPendingStores(duties.stream().filter(Duty::pending).map(Duty::name).toList())
+            .addAllWeakerStores(duties.stream().filter(Duty::weaker).map(Duty::name).toList());
+    return new Outline(
+        new Remainders(completion).summarise(erasure, duties).build(),
+        duties.stream().mapToInt(Duty::lapses).sum());
+  }
+
+  /**
    * For the call that has just made the erasure. The hubs' stores that it waits for are shown as
    * they stood then, so that hundreds of them cost no read.
    */

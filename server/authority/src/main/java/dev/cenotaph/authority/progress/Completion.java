@@ -86,6 +86,10 @@ public final class Completion {
       return copies.state(copies.decisive()).kept().record().getFaultsCount() > 0;
     }
 
+    public int lapses() {
+      return copies.lapses().size();
+    }
+
     public StoreLevel level() {
       return StoreLevel.of(store().getHosting());
     }

@@ -10,7 +10,6 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Erasure;
-import dev.cenotaph.protocol.v1.StoreProgress;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -114,7 +113,8 @@ final class MonthlyRequests {
   }
 
   private Line line(Catalog catalog, Catalog.Entry entry) {
-    Erasure erasure = catalog.describe(entry);
+    Catalog.Outline outline = catalog.outline(entry);
+    Erasure erasure = outline.erasure();
     long answeredAtMs = erasure.getFirstAnsweredAtMs();
     boolean late =
         (answeredAtMs == 0 ? nowMs : answeredAtMs) > RequestTerms.dueAtMs(entry.intent());
@@ -129,7 +129,7 @@ final class MonthlyRequests {
         late ? Outcome.LATE : inTime,
         ErasureView.stateOf(erasure),
         erasure.getRetainedList().stream().mapToLong(rows -> rows.getKept().getRows()).sum(),
-        erasure.getStoresMap().values().stream().mapToInt(StoreProgress::getLapses).sum());
+        outline.lapses());
   }
 
   private static Line line(HeldRequest request, Positions braked) {

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,8 +36,11 @@ public record ProofCalls(HttpApi api) {
     return api.postToAuthority("/v1/public-key/rotate").path("key_id").asText();
   }
 
-  public byte[] report(String month) throws IOException {
-    return fetch("/v1/reports/" + month);
+  /** A large month takes minutes, so this waits as long as a download. */
+  public byte[] report(String month) {
+    var document = new ByteArrayOutputStream();
+    api.download("/v1/reports/" + month, document);
+    return document.toByteArray();
   }
 
   /** If this throws, the copy is incomplete. */
