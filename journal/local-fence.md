@@ -73,6 +73,8 @@ In a sample of 450, the other stores had confirmed after 0.10 s at the median, a
 The goal was 70%, so this misses it by two or three points. An earlier run on busier cores gave 71%, 66% and 60%. The write has three round trips and the fence adds a fourth, so where each costs the same the ceiling is 75%.
 The gap to that was not profiled. A transaction with more work of its own loses less.
 
+**JPA.** The MySQL example was run once with Spring Data JPA, Spring Security that denies all other paths, and statements in read-only transactions. Every step passed, with 213 payments and their statements in an outage of 15 s.
+
 ## Handing refusals in
 
 The libraries took any final status for a receipt. That was harmless while they handed refusals in only just after a verdict. In the background, a revoked token's 401 would have deleted them, so they now stay until a hub takes them.

@@ -28,4 +28,6 @@ PostgreSQL's agent asks the same question, but [a row's date itself waits for th
 
 A certificate is signed afresh at each fetch. With 400 stores, keeping every copy would let a polling client fill the disks. So the audit group keeps one for each conclusion, compressed.
 
-A month can have millions of requests, so the report is one pass in stretches of 256, and the CSV ends with the signed totals and the digest of its rows. Two separate calls could not have been signed as one, since erasures move on between them. The pass was not timed on a large month.
+A month can have millions of requests, so the report is one pass in stretches of 256, and the CSV ends with the signed totals and the digest of its rows. Two separate calls could not have been signed as one, since erasures move on between them.
+
+A month of 300,000 erasures in 14 stores first failed, because the command waited only 15 s for the JSON. It now waits 30 minutes, as does the console. A line also no longer reads each store's counts and purges. The JSON then took 19 s and the CSV 21 s, in one run on 8 cores of a machine at a load of 100. What the fewer reads gain by themselves was not measured.

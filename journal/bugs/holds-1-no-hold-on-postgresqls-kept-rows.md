@@ -13,13 +13,13 @@ A due row is not only the sweep's. The clearing of shared rows, a co-owner's swe
 | A table of releases | It needs a new format, which closes the database for a while. |
 | **A row with a reminder is not due until the authority has said that there is no hold** | Chosen. One function wraps the date that all of these use, and the answer is saved as a negative reminder. |
 
-The node asks before it sweeps an erasure that has a reminder or was confirmed (`HoldCheck`). The second covers a restore from before the erasure. Any other retaining engine's sweep of due rows fails under a hold, unless it says how to spare them. At first it failed for rows that were not due too. `LostRecordTest` showed that, since everyone counts as held after a recovery.
+In a database with a `keep` rule, the node asks before every sweep (`HoldCheck`). At first it asked only about erasures that were confirmed or had a reminder. But a restore from before the erasure takes the reminder, and may withdraw the confirmation. Any other retaining engine's sweep of due rows fails under a hold, unless it says how to spare them. At first it failed for rows that were not due too. `LostRecordTest` showed that, since everyone counts as held after a recovery.
 
 ## Costs
 
 - A due row stays while its store is paused or cut off. If it is shared, its live owner goes on seeing it whole. Before, the agent cleared it with no sweep.
 - A held erasure is swept again after 2 s, and then at doubling intervals of up to 256 s. Its `until` is the next of those times. Those sweeps owe no purge.
-- A restore from before the erasure is not asked about if the store's confirmation is withdrawn or in doubt at that moment, so it can lose held rows that are past their date.
+- Each pass in such a database costs one more commit of the authority's. That was not timed.
 
 ## Tests
 

@@ -2,6 +2,7 @@ import { inOperatorsWords } from "./problems.js";
 
 const TOKEN_KEY = "cenotaph.token";
 const TIMEOUT_MS = 60_000;
+const REPORT_TIMEOUT_MS = 30 * 60_000;
 const MOST_UNANSWERED = 100;
 /** Refusals that are the outcome of a call, and not just of one sending. */
 const JUDGED = [409, 423];
@@ -45,7 +46,7 @@ export async function request(method, path, body, headers) {
     headers: { Authorization: `Bearer ${session.token()}`, ...headers },
     body: body === undefined || body instanceof Blob ? body : JSON.stringify(body),
     cache: "no-store",
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(path.startsWith("/v1/reports/") ? REPORT_TIMEOUT_MS : TIMEOUT_MS),
   }).catch(noAnswer);
   if (response.ok) return response.blob().catch(noAnswer);
   if (response.status === 401) dispatchEvent(new Event("token-refused"));

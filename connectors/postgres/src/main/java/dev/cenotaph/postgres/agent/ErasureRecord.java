@@ -150,7 +150,7 @@ final class ErasureRecord implements Closeable {
    * so no lower number commits after a higher one is seen.
    */
   boolean note(Sql sql, Targets targets) throws SQLException, IOException {
-    if (sql.holds(KEEPS_ROWS)) {
+    if (keepsRows(sql)) {
       targets.run(sql, NOTE_ERASURES);
     }
     add(sql);
@@ -175,6 +175,10 @@ final class ErasureRecord implements Closeable {
         erasures.values().stream().mapToLong(Fence::getGeneration).toArray(),
         erasures.keySet().toArray(Long[]::new));
     return true;
+  }
+
+  static boolean keepsRows(Sql sql) throws SQLException {
+    return sql.holds(KEEPS_ROWS);
   }
 
   /** Takes the authority's times where they are earlier, and says whether any was. */

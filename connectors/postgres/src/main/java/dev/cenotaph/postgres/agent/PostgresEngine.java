@@ -85,11 +85,10 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
       "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
 
   /** A row waits for all its erased owners, so the others that are due are asked about too. */
-  private static final String MAY_EXPIRE =
+  private static final String OTHERS_DUE =
       """
-      SELECT position FROM cenotaph.reminder WHERE position = ANY (?::bigint[])
-      UNION (SELECT position FROM cenotaph.reminder WHERE due_ms BETWEEN 0 AND (SELECT cenotaph.now_ms())
-        ORDER BY due_ms LIMIT 4096)""";
+      SELECT position FROM cenotaph.reminder WHERE due_ms BETWEEN 0 AND (SELECT cenotaph.now_ms())
+      ORDER BY due_ms LIMIT 4096""";
 
   /** See {@code unless_held} in owners.sql. A restore may have taken a held one's reminder. */
   private static final String HEED_HOLDS =
@@ -237,17 +236,16 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
     link.holding(REMINDERS, sql -> sql.texts(REMIND, positions, times));
   }
 
+  /** After a restore, an erasure that looks new may have held rows that are past their date. */
   @Override
   public Positions mayExpire(Positions sweeping, Positions confirmed) throws IOException {
-    Object positions = sweeping.stream().toArray();
-    List<Long> reminded =
-        link.holding(
-            REMINDERS,
-            sql -> {
-              sql.followIndexes();
-              return sql.list(MAY_EXPIRE, row -> row.getLong(1), positions);
-            });
-    return Positions.of(Longs.toArray(reminded)).plus(confirmed);
+    return link.holding(
+        REMINDERS,
+        sql ->
+            ErasureRecord.keepsRows(sql)
+                ? sweeping.plus(
+                    Positions.of(Longs.toArray(sql.list(OTHERS_DUE, row -> row.getLong(1)))))
+                : Positions.NONE);
   }
 
   @Override

@@ -79,6 +79,8 @@ class KeptLedgerTest extends AttachedBank {
     behindTheFence("UPDATE entries SET day = '2000-01-01'");
     fence("1", 2);
 
+    assertThat(store.engine().mayExpire(Positions.of(1), Positions.NONE))
+        .isEqualTo(Positions.of(1));
     heedHolds("1", true);
 
     assertThat(sweep("1", 9)).isZero();
