@@ -139,11 +139,12 @@ public final class ShardCopy implements Store, Closeable {
 
   @Override
   public Upload upload(String subject, long generation) {
-    return new StagedUpload(
-        context.staging(),
-        subject,
-        generation,
-        spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES);
+    return role.upload(
+        new StagedUpload(
+            context.staging(),
+            subject,
+            generation,
+            spec.kind() == StoreKind.BLOB ? Limits.BLOB_BYTES : Limits.VALUE_BYTES));
   }
 
   @Override

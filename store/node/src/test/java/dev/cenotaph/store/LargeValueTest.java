@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.io.IOException;
@@ -71,6 +73,54 @@ class LargeValueTest {
       }
       assertThat(holdsIt(first)).isTrue();
     }
+  }
+
+  @Test
+  void aFollowerHasItBeforeItsFrameAndIsNotSentItAgain() throws Exception {
+    try (var copies = new ThreeCopies(dir, StoreKind.BLOB, NO_TRIMMING)) {
+      TestNode primary = copies.primary();
+      TestNode follower = onlyFollower(copies);
+
+      Value staged = stage(primary);
+      // The link keeps another file from being given this one's number.
+      Path ahead =
+          Files.createLink(
+              dir.resolve("ahead"),
+              getOnlyElement(MoreFiles.listFiles(follower.layout().staging())));
+      assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
+
+      assertThat(Files.isSameFile(valueInLog(follower), ahead)).isTrue();
+      assertThat(valueInLog(follower)).hasBinaryContent(large.toByteArray());
+      assertThat(follower.layout().staging()).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aFollowerThatHasLostItMeanwhileIsSentItWithItsFrame() throws Exception {
+    try (var copies = new ThreeCopies(dir, StoreKind.BLOB, NO_TRIMMING)) {
+      TestNode primary = copies.primary();
+      TestNode follower = onlyFollower(copies);
+      Value staged = stage(primary);
+
+      follower.erased.add("ann");
+      follower.purge(Throttle.NONE);
+      follower.erased.clear();
+
+      assertThat(follower.layout().staging()).isEmptyDirectory();
+      assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
+      assertThat(valueInLog(follower)).hasBinaryContent(large.toByteArray());
+    }
+  }
+
+  private static TestNode onlyFollower(ThreeCopies copies) throws Exception {
+    List<TestNode> followers = copies.followers();
+    followers.get(1).close();
+    copies.awaitInSync(2);
+    return followers.get(0);
+  }
+
+  private static Path valueInLog(TestNode node) throws IOException {
+    return getOnlyElement(MoreFiles.listFiles(node.layout().writes().resolve("values")));
   }
 
   private static List<Object> namesOfValuesInLog(TestNode node) throws IOException {

@@ -1,7 +1,9 @@
 package dev.cenotaph.store.copies;
 
+import dev.cenotaph.engines.Value;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.Lineage;
+import org.jspecify.annotations.Nullable;
 
 /** What a copy asks of the node around it. Any of its loops may call. */
 public interface CopyHost {
@@ -21,6 +23,11 @@ public interface CopyHost {
 
   /** Asks in the same way for a disk that was written off to be emptied. */
   void wipe();
+
+  /** Hands over the value that this follower has staged under a name, if it still has it. */
+  default Value.@Nullable InFile claimForwarded(String name) {
+    return null;
+  }
 
   /** Whether the copy must sweep its data again before it serves. */
   boolean isQuarantined();

@@ -3,6 +3,7 @@ package dev.cenotaph.store.copies;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.engines.Value;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.RecordCodec;
@@ -287,7 +288,7 @@ final class Feed {
     } else if (isAheadOfPace()) {
       source.loop().schedule(PAUSE, () -> step(ofStream));
     } else if (!unsentValues.isEmpty()) {
-      return true;
+      return !nameForwardedValue() || needsDisk(ofStream);
     } else {
       if (unsentFrames.isEmpty()) {
         unsentFrames.addAll(source.recent().after(sentThrough));
@@ -328,6 +329,19 @@ final class Feed {
       sentThrough = frame.last();
     }
     spend(delivery, bytes);
+  }
+
+  /** Returns false unless the follower has the next side file already. */
+  private boolean nameForwardedValue() {
+    Value.InFile origin = log.valueFiles().origin(unsentValues.element());
+    String name =
+        origin == null || valueBytesSent > 0
+            ? null
+            : source.peers().link().forwardedAs(node, origin);
+    if (name != null) {
+      spend(Delivery.newBuilder().setValueOffset(unsentValues.remove()).setForwardedAs(name), 0);
+    }
+    return name != null;
   }
 
   private void sendValue(ByteString piece) {

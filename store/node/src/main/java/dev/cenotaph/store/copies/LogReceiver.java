@@ -2,6 +2,7 @@ package dev.cenotaph.store.copies;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.Lineage;
@@ -253,7 +254,15 @@ final class LogReceiver {
     }
 
     private boolean takeValue(Delivery delivery) throws IOException {
-      log.valueFiles().receive(delivery.getValueOffset(), delivery.getValue());
+      if (delivery.getForwardedAs().isEmpty()) {
+        log.valueFiles().receive(delivery.getValueOffset(), delivery.getValue());
+      } else {
+        Value.InFile staged = copy.host().claimForwarded(delivery.getForwardedAs());
+        if (staged == null) {
+          return false;
+        }
+        log.valueFiles().adopt(staged, delivery.getValueOffset());
+      }
       if (delivery.getValue().size() < ValueFiles.PIECE_BYTES) {
         missingValues.remove(delivery.getValueOffset());
       }

@@ -6,6 +6,7 @@ import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.StoreStatus;
+import dev.cenotaph.store.Upload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +23,11 @@ public interface NodeRole extends Closeable {
   @Nullable String loss();
 
   ShardWriter writer();
+
+  /** The upload, with whatever else must be done with its value on the way. */
+  default Upload upload(StagedUpload staged) {
+    return staged;
+  }
 
   default void recall(LogMark told) {}
 

@@ -1,6 +1,8 @@
 package dev.cenotaph.store.data;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
@@ -8,6 +10,8 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.store.Upload;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -19,7 +23,7 @@ public final class StagedUpload implements Upload, Staging.Open {
   private final String subject;
   private final long generation;
   private final long limitBytes;
-  private final Path path;
+  private Path path;
   private ByteString small = ByteString.EMPTY;
   private @Nullable CheckedOutputStream file;
   private long size;
@@ -65,14 +69,37 @@ public final class StagedUpload implements Upload, Staging.Open {
       return new Value.InMemory(small);
     }
     CheckedOutputStream whole = file;
-    Value value =
+    Value.InFile value =
         staging.onDisk(
             () -> {
               whole.close();
               return Staging.seal(path, (int) whole.getChecksum().getValue());
             });
     file = null;
+    path = value.file();
     return value;
+  }
+
+  public String subject() {
+    return subject;
+  }
+
+  public long generation() {
+    return generation;
+  }
+
+  /** Part of a value that is in a file. Any thread may call. It fails once that file has gone. */
+  public ByteString read(long from, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    try (InputStream in = open()) {
+      in.skipNBytes(from);
+      ByteStreams.readFully(in, bytes);
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private synchronized InputStream open() throws IOException {
+    return Files.newInputStream(path);
   }
 
   /**

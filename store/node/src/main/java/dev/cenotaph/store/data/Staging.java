@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.core.DurableFiles;
@@ -25,10 +26,16 @@ public final class Staging {
   private final Path folder;
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
   private final Map<Thread, Long> writingSinceNanos = new ConcurrentHashMap<>();
+  private final ForwardedValues forwarded;
 
   /** Opens the folder, and removes what an earlier process left there. */
   public Staging(Path folder) throws IOException {
+    this(folder, Ticker.systemTicker());
+  }
+
+  Staging(Path folder, Ticker clock) throws IOException {
     this.folder = folder;
+    forwarded = new ForwardedValues(this, clock);
     DurableFiles.createFolder(folder);
     MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
   }
@@ -37,6 +44,10 @@ public final class Staging {
   public interface Open {
     /** Deletes what it has staged, for good, if a tombstone covers it. */
     void purge(Tombstones tombstones);
+  }
+
+  public ForwardedValues forwarded() {
+    return forwarded;
   }
 
   public void opened(Open upload) {
@@ -50,9 +61,11 @@ public final class Staging {
   /** Empties erased subjects' uploads, and waits for the gate to settle those that are sealed. */
   public void purge(Tombstones tombstones, Throttle throttle) throws IOException {
     open.forEach(upload -> upload.purge(tombstones));
+    forwarded.purge(tombstones);
     for (Path file : MoreFiles.listFiles(folder)) {
       while (!MoreFiles.getFileExtension(file).isEmpty() && Files.exists(file)) {
         throttle.pause();
+        forwarded.tidy();
       }
     }
     DurableFiles.sync(folder);

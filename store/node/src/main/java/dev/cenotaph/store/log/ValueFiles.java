@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Values too large for a frame, each in a file named by its record's offset. Thread-safe. */
 public final class ValueFiles {
@@ -27,6 +29,7 @@ public final class ValueFiles {
   private final Disk folder;
   private final ValueStore store;
   private final NavigableMap<Long, Long> sizes = new ConcurrentSkipListMap<>();
+  private final Map<Long, Value.InFile> origins = new ConcurrentHashMap<>();
   private final AtomicLong purges = new AtomicLong();
 
   public ValueFiles(Disk folder, ValueStore store) {
@@ -40,9 +43,15 @@ public final class ValueFiles {
   }
 
   /** Makes a staged value the side file of a record, durably. */
-  void adopt(Value.InFile staged, long offset) throws IOException {
+  public void adopt(Value.InFile staged, long offset) throws IOException {
     store.moveIn(staged, name(offset));
     sizes.put(offset, staged.size());
+    origins.put(offset, staged);
+  }
+
+  /** The staged value that a side file was, if this process adopted it. */
+  public Value.@Nullable InFile origin(long offset) {
+    return origins.get(offset);
   }
 
   /** A side file that this process has just adopted, and so need not check. */
@@ -148,6 +157,7 @@ public final class ValueFiles {
     for (long offset : range.keySet()) {
       folder.deleteUnsynced(name(offset));
       sizes.remove(offset);
+      origins.remove(offset);
     }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -289,6 +290,11 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return store.applier().apply(changes, through);
   }
 
+  @Override
+  public Value.@Nullable InFile claimForwarded(String name) {
+    return context.staging().forwarded().claim(name);
+  }
+
   GrpcCopyLink link() {
     return link;
   }
@@ -451,6 +457,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     answers.finish().join();
     reseed.close();
     link.close();
+    context.staging().forwarded().dropAll();
     control.close();
     feed.close();
     apply.close();

@@ -1,10 +1,14 @@
 package dev.cenotaph.store.writable;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterables;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.Value;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.store.copies.CopyLink;
 import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.copies.Pulse;
@@ -12,6 +16,7 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.v1.CopiesGrpc;
 import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.ValuePiece;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -21,6 +26,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class GrpcCopyLink implements CopyLink, AutoCloseable {
   private static final long REDIAL_NANOS = Duration.ofMillis(40).toNanos();
   private static final NetworkThread PULSE_THREAD = new NetworkThread("pulse");
+  private static final NetworkThread VALUES_THREAD = new NetworkThread("values");
+  private static final Duration PIECE_PATIENCE = Duration.ofSeconds(3);
 
   private final Peers directory;
   private final CopyLog log;
@@ -49,6 +57,9 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   private final ThreadLoop pulseLoop = ThreadLoop.sharing(PULSE_THREAD.executor());
   private final Function<NodeSpec, ManagedChannel> pulseChannels;
   private final Pulse pulse;
+  private final Forwarder forwarder;
+  private final Function<NodeSpec, ManagedChannel> valueChannels;
+  private final Map<NodeSpec, ManagedChannel> valueLines = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   GrpcCopyLink(CopyContext context, NetworkThread control, NetworkThread logThread, CopyLog log) {
@@ -58,6 +69,8 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     controlChannels = Channels.peers(context.config(), control);
     logChannels = Channels.peers(context.config(), logThread);
     pulseChannels = Channels.peers(context.config(), PULSE_THREAD);
+    valueChannels = Channels.peers(context.config(), VALUES_THREAD);
+    forwarder = new Forwarder(shard, this::forward);
     pulse = new Pulse(pulseLoop, this::sendPulse, () -> log.writer() != null);
   }
 
@@ -93,6 +106,23 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     } else {
       control.send(message);
     }
+  }
+
+  Forwarder forwarder() {
+    return forwarder;
+  }
+
+  @Override
+  public @Nullable String forwardedAs(String node, Value.InFile value) {
+    return forwarder.takeName(node, value);
+  }
+
+  private synchronized CompletableFuture<?> forward(String node, ValuePiece piece) {
+    checkState(!closed, "The copy has closed");
+    ManagedChannel channel =
+        valueLines.computeIfAbsent(directory.node(node).orElseThrow(), valueChannels);
+    channel.resetConnectBackoff();
+    return UnaryCalls.call(channel, CopiesGrpc.getForwardMethod(), piece, PIECE_PATIENCE);
   }
 
   private void sendPulse(String node, CopyMessage message) {
@@ -132,8 +162,9 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     closed = true;
+    valueLines.values().forEach(ManagedChannel::shutdownNow);
     pulseLoop.close();
     Iterables.concat(controlLines.values(), logLines.values(), pulseLines.values())
         .forEach(Line::close);

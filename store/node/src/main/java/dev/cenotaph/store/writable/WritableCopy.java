@@ -9,6 +9,7 @@ import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.PlaceReport;
@@ -21,11 +22,13 @@ import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.StoreStatus;
+import dev.cenotaph.store.Upload;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
+import dev.cenotaph.store.data.StagedUpload;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.JobIds;
@@ -122,6 +125,14 @@ public final class WritableCopy implements NodeRole {
         repaired.get().write(writes, outcomes);
       }
     };
+  }
+
+  @Override
+  public Upload upload(StagedUpload staged) {
+    CopyIncarnation now = current;
+    return now.log().writer() == null || context.level().getAsInt() < Levels.OF_0_6
+        ? staged
+        : now.link().forwarder().forwarding(staged, new OtherCopies(context).names());
   }
 
   @Override
@@ -319,6 +330,7 @@ public final class WritableCopy implements NodeRole {
 
   @Override
   public void maintain() throws IOException {
+    context.staging().forwarded().tidy();
     if (current.log().loss() != null) {
       current.replicas().logIsLost();
     }
