@@ -144,8 +144,7 @@ Both goals for large values were missed. These are single runs with three copies
 
 Both are near what this disk sustains. In the second, one subject gets over a third of the uploads, and each client sends a subject's uploads one at a time.
 
-A large blob still holds up its shard's small writes. Its bytes go to the followers only once its record is in the log, and nothing behind it commits until they have arrived.
-To end that, the followers would have to stage an upload while it arrives.
+A large blob also held up its shard's small writes, until it was [sent ahead of its frame](uploads-ahead.md).
 
 ## Small soaks
 

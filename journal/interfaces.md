@@ -50,8 +50,26 @@ One run of `testing/bench/http-writes`, with `wrk` and the cluster on 8 cores of
 | 1 | 34,400 | 85 µs |
 | 500 | 510,000 | 5.7 µs |
 
-The goals were 40 and 5. The first would need a path around the servlet layer, which was not built. The Python and TypeScript libraries put only one write of a subject
-in a call, because a write that is tried again must not land after a later one. So they gain nothing for a single subject.
+The goals were 40 and 5. The first would need a path around the servlet layer, which was not built.
+
+### From Python and TypeScript
+
+The libraries put only one write of a subject in a call, because a write that is tried again must not land after a later one. So one person's rows went no faster than single puts.
+A subject's writes now share a call. The only passing cause that could fail one and spare a later one was a full table of idempotency keys, and that now holds for the rest of the batch.
+If an older node does it all the same, the library gives the overtaken write its error and does not send it again.
+
+Each figure is one run, with values of 168 bytes and three copies in memory, on 8 cores of a busy machine. The machine was slower in the second run, so the caller's CPU is the better guide.
+
+| Writes a second, and the caller's µs of CPU for each | Python before | After | TypeScript before | After |
+|---|--:|--:|--:|--:|
+| `put`, one caller | 518, 424 | 164, 669 | 606, 518 | 315, 729 |
+| `put_many`, 50,000 subjects | 12,600, 88 | 23,500, 31 | 123,000, 11 | 53,700, 11 |
+| `put_many`, 2,000 rows of one subject | 508, 758 | **23,200**, 14 | 647, 568 | **31,600**, 13 |
+| `put_many`, 20,000 rows with a skew of 1 | 6,100, 96 | 21,600, 33 | 8,700, 42 | 67,400, 11 |
+
+`put` did not change. A lone caller's median was 1.4 ms in the first run, so it waits for no beat. Python also stopped drawing a random number for each key, and looking for an outage when there is none.
+
+The next limit is the node's. Every such write has an idempotency key, and a shard keeps two minutes of them in room for 0.5 to 2 million. By arithmetic that is 4,000 to 16,000 writes a second for each shard.
 
 ## Fourteen stores on two cores
 
