@@ -77,14 +77,9 @@ public final class DutyCycle implements Throttle {
     return this;
   }
 
-  /** Has the next rest be longer, as if the work had taken this much more time. */
-  public void charge(long workNanos) {
-    stintStartNanos.addAndGet(-workNanos);
-  }
-
   @Override
   public void wrote(long bytes) {
-    charge(bytes * nanosPerByte);
+    stintStartNanos.addAndGet(-bytes * nanosPerByte);
     DiskBudget.node().draw(bytes);
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.participant.maintenance;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.HistoryTag;
@@ -21,7 +22,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +37,7 @@ final class Purging {
   private static final int SEARCH_BATCH = 4096;
   private static final long SLOW_DISK_NANOS_PER_BYTE = 20;
 
-  /** As work, for which a gentle purge rests about 10 s. */
-  private static final long LONGEST_STAGGER_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_STAGGER_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final MaintenanceContext context;
   private final Loop loop;
@@ -136,7 +135,8 @@ final class Purging {
     owed = owed.intersect(standing);
     Positions asked = Positions.range(1, purgeThrough);
     if (!owed.intersect(asked).isEmpty() || (!owed.isEmpty() && leftNanos() <= lead())) {
-      purge(standing);
+      busy = true;
+      loop.schedule(stagger(), () -> purge(standing));
       return;
     }
     Positions unknown = (owed.isEmpty() ? standing : standing.intersect(asked)).minus(settled);
@@ -195,8 +195,20 @@ final class Purging {
         this::failed);
   }
 
+  /**
+   * All nodes have the same deadline or order, and each begins with a checkpoint. So each waits for
+   * its own part of the time that its purge may rest.
+   */
+  private Duration stagger() {
+    double restsNanos = Math.min(workNanos * (1 / share() - 1), LONGEST_STAGGER_NANOS);
+    int place =
+        Hashing.murmur3_32_fixed()
+            .hashUnencodedChars(context.identity().node() + context.identity().shard())
+            .asInt();
+    return Duration.ofNanos((long) (restsNanos * Math.floorMod(place, 100) / 100));
+  }
+
   private void purge(Positions swept) {
-    busy = true;
     long beganAt = loop.nanos();
     PurgeRun.Builder run = PurgeRun.newBuilder().setStartedAtMs(loop.epochMillis());
     DutyCycle cycle =
@@ -207,10 +219,6 @@ final class Purging {
     }
     worker.run(
         () -> {
-          // All nodes have the same deadline or order, and each begins with a checkpoint.
-          cycle.charge(
-              ThreadLocalRandom.current().nextLong(1 + Math.min(workNanos, LONGEST_STAGGER_NANOS)));
-          cycle.rest();
           context.fences().sync();
           try (var unused = DiskBudget.node().owe(this::debt)) {
             purger.purge(
