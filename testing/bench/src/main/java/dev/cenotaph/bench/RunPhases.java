@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The phases of one run, from set-up to the last look at the cluster. */
 final class RunPhases {
-  private static final double WAITS_COUNTED_EARLY_S = 3;
+  private static final double COUNTED_EARLY_S = 3;
 
   private final Run run;
   private final Clients clients;
@@ -189,12 +189,14 @@ final class RunPhases {
   }
 
   private void measureProcesses() throws InterruptedException {
+    // Reading thousands of threads' counters takes a core for a while.
+    run.clock.sleepUntil(run.clock.atUs(-COUNTED_EARLY_S));
+    ThreadMeter threads = new ThreadMeter(roleByPid());
     run.clock.sleepUntil(run.clock.atUs(0));
     progress.phase("measuring for " + run.workload.durationS() + " s", this::status);
     Duration own = ownCpu();
     Duration servers = processes == null ? Duration.ZERO : processes.cpu();
     DiskMeter disk = DiskMeter.start(environment.folder());
-    ThreadMeter threads = new ThreadMeter(roleByPid());
     CoreMeter cores = new CoreMeter();
     run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
     report.addCpu("bench", ownCpu().minus(own), run.meters);
@@ -219,7 +221,7 @@ final class RunPhases {
       List<LocalNode> nodes = machine.cluster().nodes();
       // Answers cost the nodes much, above all the first, so they must precede the measured time.
       nodes.forEach(LocalNode::metrics);
-      run.clock.sleepUntil(run.clock.atUs(-WAITS_COUNTED_EARLY_S));
+      run.clock.sleepUntil(run.clock.atUs(-COUNTED_EARLY_S));
       WaitMeter waits = new WaitMeter(nodes);
       run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
       waitsMs = waits.sinceStart();

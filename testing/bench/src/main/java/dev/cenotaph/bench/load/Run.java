@@ -39,6 +39,13 @@ public final class Run {
   public final Health health;
   public final Failures failures = new Failures();
   public final Meters meters;
+
+  /**
+   * Nothing reads these. They take warm-up's writes, so that the code that measures is not cold in
+   * the first measured second, nor compiled again when a window opens.
+   */
+  final Meters unmeasured;
+
   public final Recorder history;
   public final long setUpRows;
   public final Tasks tasks = new Tasks();
@@ -55,6 +62,8 @@ public final class Run {
     population = plan.population();
     health = new Health(stores, clock);
     meters = new Meters(stores.cluster().stores().size(), workload);
+    unmeasured = new Meters(stores.cluster().stores().size(), workload);
+    unmeasured.windows.add(new Meters.Window(shard -> true, 0));
     seeds = new SplittableRandom(~workload.seed());
     setUpRows = Preloader.rows(workload, stores, plan);
     long writes =

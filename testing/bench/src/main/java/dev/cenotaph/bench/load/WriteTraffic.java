@@ -113,26 +113,15 @@ public final class WriteTraffic implements OpenLoop.Sender {
     } else if (Writer.erased(outcome)) {
       return;
     }
-    if (!run.clock.measured(dueUs)) {
-      return;
-    }
+    boolean measured = run.clock.measured(dueUs);
+    Meters its = measured ? meters : run.unmeasured;
     if (run.health.excusedSince(shard, dueUs)) {
-      meters.excusedFailures.add(accepted ? 0 : 1);
+      its.excusedFailures.add(accepted ? 0 : 1);
       return;
     }
-    long waitUs = doneUs - dueUs;
-    meters.writesByStore.get(draft.store()).add(waitUs);
-    meters.waited(dueUs, waitUs);
-    meters.settling.add(run.clock.elapsedUs(dueUs), waitUs, accepted);
-    meters.longestWaitMsBySecond.add(run.clock.elapsedUs(dueUs), waitUs / 1000);
-    meters.tailBySecond.add(run.clock.elapsedUs(dueUs), waitUs);
-    if (!accepted) {
+    its.wrote(shard, dueUs, measured ? run.clock.elapsedUs(dueUs) : 0, doneUs - dueUs, accepted);
+    if (measured && !accepted) {
       run.failures.count(meters.bystanderFailures, shard.number(), doneUs);
-    }
-    for (Meters.Window window : meters.windows) {
-      if (window.covers(shard, dueUs)) {
-        window.writes.add(waitUs);
-      }
     }
   }
 

@@ -99,6 +99,20 @@ public final class Meters {
     }
   }
 
+  /** Takes a client's unexcused write. {@code elapsedUs} is its due time, from warm-up's end. */
+  public void wrote(Shard shard, long dueUs, long elapsedUs, long waitUs, boolean accepted) {
+    writesByStore.get(shard.store()).add(waitUs);
+    waited(dueUs, waitUs);
+    settling.add(elapsedUs, waitUs, accepted);
+    longestWaitMsBySecond.add(elapsedUs, waitUs / 1000);
+    tailBySecond.add(elapsedUs, waitUs);
+    for (Window window : windows) {
+      if (window.covers(shard, dueUs)) {
+        window.writes.add(waitUs);
+      }
+    }
+  }
+
   /** Takes the wait of an unexcused write, be it a client's or a worker's. */
   public void waited(long dueUs, long waitUs) {
     bystanderStallUs.accumulate(waitUs);
