@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,15 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Processes on one machine have the same clock, and should not all wake together. */
   private static final long FIRST_BEAT_NANOS = System.nanoTime();
 
+  /**
+   * Busy copies tick this often. Hundreds of them at once would hold up their thread's writes for
+   * milliseconds, so they take turns.
+   */
+  private static final Duration QUICK_BEAT = Duration.ofMillis(50);
+
+  private static final int TURNS = 12;
+
+  private final int turn = ThreadLocalRandom.current().nextInt(TURNS);
   private final Executor executor;
   private final ScheduledExecutorService alarms;
   private final boolean ownsThread;
@@ -105,7 +115,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void onNextBeat(Duration period, Runnable task) {
-    schedule(period.minusNanos(Math.floorMod(nanos() - FIRST_BEAT_NANOS, period.toNanos())), task);
+    long firstNanos = FIRST_BEAT_NANOS;
+    if (period.compareTo(QUICK_BEAT) <= 0) {
+      firstNanos += period.toNanos() * turn / TURNS;
+    }
+    schedule(period.minusNanos(Math.floorMod(nanos() - firstNanos, period.toNanos())), task);
   }
 
   private void ring(Object key) {

@@ -1,12 +1,15 @@
 package dev.cenotaph.store.data;
 
 import dev.cenotaph.protocol.v1.StoreFault;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,29 +24,56 @@ public final class DiskRoom {
   /** By shard, what its next segments and its next flush may take. */
   private final Map<Integer, Long> owedBytes = new ConcurrentHashMap<>();
 
-  private final Map<Integer, Look> looks = new ConcurrentHashMap<>();
+  private final Map<Path, Object> devices = new ConcurrentHashMap<>();
 
-  private record Look(@Nullable Path full, long atNanos) {}
+  /** By device, so that the copies on one disk share a look. */
+  private final Map<Object, Look> looks = new ConcurrentHashMap<>();
+
+  private final AtomicLong allOwedBytes = new AtomicLong();
+
+  private record Look(long roomBytes, long atNanos) {}
 
   public void owe(int shard, long bytes) {
-    owedBytes.put(shard, bytes);
+    allOwedBytes.addAndGet(bytes - Objects.requireNonNullElse(owedBytes.put(shard, bytes), 0L));
   }
 
   /** One of a copy's folders whose disk is too full, or null. */
-  public @Nullable Path full(int shard, Layout layout) {
-    Look last = looks.get(shard);
-    if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
-      last =
-          new Look(
-              Stream.of(layout.log(), layout.data()).filter(this::isFull).findFirst().orElse(null),
-              System.nanoTime());
-      looks.put(shard, last);
+  public @Nullable Path full(Layout layout) {
+    if (seemsFull(layout.log())) {
+      return layout.log();
     }
-    return last.full();
+    return seemsFull(layout.data()) ? layout.data() : null;
+  }
+
+  public @Nullable Path full(int shard, Layout layout) {
+    return full(layout);
+  } // TEMP
+
+  private boolean seemsFull(Path folder) {
+    Object device = devices.computeIfAbsent(folder, DiskRoom::deviceOf);
+    if (device == null) {
+      return false;
+    }
+
+    Look last = looks.get(device);
+    if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
+      last = new Look(roomIn(folder), System.nanoTime());
+      looks.put(device, last);
+    }
+    return last.roomBytes() < allOwedBytes.get();
+  }
+
+  /** Null for a folder that is not there. */
+  private static @Nullable Object deviceOf(Path folder) {
+    try {
+      return Files.getAttribute(folder, "unix:dev");
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   Optional<StoreFault> alert(int shard, Layout layout) {
-    return Optional.ofNullable(full(shard, layout))
+    return Optional.ofNullable(full(layout))
         .map(
             folder ->
                 StoreFault.newBuilder()
@@ -53,11 +83,10 @@ public final class DiskRoom {
                     .build());
   }
 
-  private boolean isFull(Path folder) {
+  private static long roomIn(Path folder) {
     long size = folder.toFile().getTotalSpace();
-    long owed = owedBytes.values().stream().mapToLong(Long::longValue).sum();
-    return size > 0
-        && folder.toFile().getUsableSpace()
-            < owed + Math.min(MOST_SPARE_BYTES, size / DISK_PER_SPARE);
+    return size == 0
+        ? Long.MAX_VALUE
+        : folder.toFile().getUsableSpace() - Math.min(MOST_SPARE_BYTES, size / DISK_PER_SPARE);
   }
 }

@@ -179,7 +179,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   @Override
   public void requireRoom() throws IOException {
-    Path full = context.room().full(context.identity().shard(), context.layout());
+    Path full = context.room().full(context.layout());
     if (full != null) {
       throw new IOException("The disk of " + full + " is nearly full. Free some space");
     }

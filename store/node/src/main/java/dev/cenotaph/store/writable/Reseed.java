@@ -129,7 +129,7 @@ final class Reseed implements AutoCloseable {
   private void fetch(Request wanted) {
     String primary = wanted.primary();
     try {
-      Path full = context.room().full(context.identity().shard(), context.layout());
+      Path full = context.room().full(context.layout());
       if (full != null) {
         refusal = "It must be rebuilt, but the disk of " + full + " is nearly full";
         throw new IOException(refusal);

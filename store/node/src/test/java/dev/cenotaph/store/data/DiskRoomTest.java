@@ -13,10 +13,10 @@ class DiskRoomTest {
   void whatOtherShardsHaveYetToFlushCountsAsUsed() {
     var layout = new Layout(dir, dir, dir, dir);
     var room = new DiskRoom();
-    assertThat(room.full(0, layout)).isNull();
+    assertThat(room.full(layout)).isNull();
 
     room.owe(0, dir.toFile().getTotalSpace());
 
-    assertThat(room.full(1, layout)).isEqualTo(dir);
+    assertThat(room.full(layout)).isEqualTo(dir);
   }
 }
