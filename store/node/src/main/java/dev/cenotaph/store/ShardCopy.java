@@ -47,6 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardCopy implements Store, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CROWDED_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RESTING_INTERVAL = Duration.ofSeconds(2);
   private static final Duration UPKEEP_RETRY = Duration.ofSeconds(30);
   private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
@@ -349,7 +350,7 @@ public final class ShardCopy implements Store, Closeable {
       context.backups().prune();
       maintainRole();
       scrubIfDue();
-      interval = mayRest() ? RESTING_INTERVAL : UPKEEP_INTERVAL;
+      interval = nextInterval();
       upkeep.schedule(interval, this::maintain);
     } catch (IOException | UncheckedIOException e) {
       LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
@@ -357,16 +358,19 @@ public final class ShardCopy implements Store, Closeable {
     }
   }
 
-  /** Whether it is on a crowded node, serves, and has had no write since the last call. */
-  private boolean mayRest() {
+  /** Longer for a copy that serves on a crowded node, and longest if it has had no write. */
+  private Duration nextInterval() {
     // A split's steps are prompted from here, and its writes wait for them.
     if (!role.incarnation().fencing().crowded() || portion().split() != SplitPhase.NOT_SPLITTING) {
-      return false;
+      return UPKEEP_INTERVAL;
     }
     StoreStatus status = role.status();
     boolean unchanged = status.appliedOffset() == lastOffset;
     lastOffset = status.appliedOffset();
-    return unchanged && status.notServing() == null && !context.backups().isDeleting();
+    if (status.notServing() != null || context.backups().isDeleting()) {
+      return UPKEEP_INTERVAL;
+    }
+    return unchanged ? RESTING_INTERVAL : CROWDED_INTERVAL;
   }
 
   private void maintainRole() throws IOException {

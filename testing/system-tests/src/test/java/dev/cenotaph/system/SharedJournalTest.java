@@ -81,7 +81,8 @@ class SharedJournalTest {
     cluster.operate("POST", "/v1/purge", Map.of()).expect(202);
     soon()
         .until(
-            () -> cluster.look("/v1/erasures/" + id + "/certificate").json().path("stores"), stores -> stores.elements().next().hasNonNull("purged_at"));
+            () -> cluster.look("/v1/erasures/" + id + "/certificate").json().path("stores"),
+            stores -> stores.elements().next().hasNonNull("purged_at"));
 
     assertThat(holding("secret", "")).isEmpty();
   }

@@ -45,10 +45,6 @@ public final class DiskRoom {
     return seemsFull(layout.data()) ? layout.data() : null;
   }
 
-  public @Nullable Path full(int shard, Layout layout) {
-    return full(layout);
-  } // TEMP
-
   private boolean seemsFull(Path folder) {
     Object device = devices.computeIfAbsent(folder, DiskRoom::deviceOf);
     if (device == null) {

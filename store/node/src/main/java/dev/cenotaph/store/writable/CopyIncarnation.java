@@ -253,13 +253,13 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   @Override
   public boolean isFull() {
-    return context.room().full(context.identity().shard(), context.layout()) != null;
+    return context.room().full(context.layout()) != null;
   }
 
   /** Why the shard takes only deletes, or null. */
   @Nullable String lackOfRoom() {
     int number = context.identity().shard();
-    Path own = context.room().full(number, context.layout());
+    Path own = context.room().full(context.layout());
     FollowersRoom followers = log.followersRoom();
     if (followers == FollowersRoom.SOME) {
       // That follower takes over if need be.
