@@ -6,22 +6,15 @@ import java.time.Duration;
 import java.time.Instant;
 
 /**
- * The moments at which a stream sends to a crowded node. They follow the time of day and the node's
- * name, so all of a node's clients send together and share one barrier and one sync, while
- * different nodes take turns on the client's threads. A wrong clock only loses that sharing.
+ * The moments at which a stream sends to a crowded node. They follow the time of day, so all of a
+ * node's clients send together and share one barrier and one sync. All nodes have the same moments,
+ * so that the members sync their marks together, and logs on one disk share its flushes. A wrong
+ * clock only loses that sharing.
  *
  * <p>There is one flush in each linger period, or two while the node answers quickly. Not
  * thread-safe.
  */
 final class FlushSchedule {
-  private static final int LANES = 8;
-
-  /**
-   * The shards of a store have consecutive name hashes. This stride spreads their flush times
-   * apart.
-   */
-  private static final int LANE_STRIDE = 3;
-
   /**
    * Response times are averaged over many batches, so that one pause does not change the schedule.
    */
@@ -31,19 +24,12 @@ final class FlushSchedule {
   private static final double SLOW_ABOVE_LINGERS = 0.7;
 
   private final long lingerNanos;
-  private volatile long phaseNanos;
   private long answerNanos;
   private volatile boolean quick;
 
-  FlushSchedule(String node, Duration linger) {
+  FlushSchedule(Duration linger) {
     lingerNanos = linger.toNanos();
     answerNanos = lingerNanos;
-    follow(node);
-  }
-
-  /** Takes on the times of the node that the stream now goes to. */
-  void follow(String node) {
-    phaseNanos = lingerNanos / LANES * Math.floorMod(node.hashCode() * LANE_STRIDE, LANES);
   }
 
   /** Records how long the node took to accept a batch. */
@@ -59,14 +45,13 @@ final class FlushSchedule {
   }
 
   Times times(boolean quickly) {
-    long periodNanos = quickly ? lingerNanos / 2 : lingerNanos;
-    return new Times(periodNanos, phaseNanos % periodNanos);
+    return new Times(quickly ? lingerNanos / 2 : lingerNanos);
   }
 
   /** Evenly spaced moments. */
-  record Times(long periodNanos, long phaseNanos) {
+  record Times(long periodNanos) {
     Duration untilNext(Instant now) {
-      long sinceLast = Math.floorMod(Instant.EPOCH.until(now, NANOS) - phaseNanos, periodNanos);
+      long sinceLast = Math.floorMod(Instant.EPOCH.until(now, NANOS), periodNanos);
       return Duration.ofNanos(periodNanos - sinceLast);
     }
   }

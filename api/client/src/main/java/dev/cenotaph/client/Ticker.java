@@ -24,9 +24,8 @@ final class Ticker {
     this.schedule = schedule;
   }
 
-  /** From the next tick on, the step runs on that connection's thread, at that node's times. */
+  /** From the next tick on, the step runs on that connection's thread. */
   void follow(Connection node) {
-    schedule.follow(node.node());
     connection = node;
   }
 

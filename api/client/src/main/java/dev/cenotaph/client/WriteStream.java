@@ -80,7 +80,7 @@ final class WriteStream {
     this.route = route;
     this.budget = budget;
     search = new PrimarySearch(route);
-    schedule = new FlushSchedule(search.node().node(), options.linger());
+    schedule = new FlushSchedule(options.linger());
     ticker = new Ticker(search.node(), schedule, this::tick);
     queue = new WriteQueue(sent, options.linger());
     deadlineNanos = options.deadline().toNanos();

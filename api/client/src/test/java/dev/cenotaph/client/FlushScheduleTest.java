@@ -10,14 +10,13 @@ class FlushScheduleTest {
   private static final Duration LINGER = Duration.ofMillis(8);
   private static final Instant NOW = Instant.parse("2030-01-31T12:00:00.0001Z");
 
-  private final FlushSchedule schedule = new FlushSchedule("ledger-0", LINGER);
+  private final FlushSchedule schedule = new FlushSchedule(LINGER);
 
   @Test
-  void clientsOfOneNodeShareItsMomentsAndItsSiblingHasOthers() {
-    assertThat(new FlushSchedule("ledger-0", LINGER).times(false).untilNext(NOW))
-        .isEqualTo(schedule.times(false).untilNext(NOW));
-    assertThat(new FlushSchedule("ledger-1", LINGER).times(false).untilNext(NOW))
-        .isNotEqualTo(schedule.times(false).untilNext(NOW));
+  void itsMomentsFollowTheTimeOfDayAlone() {
+    assertThat(NOW.plus(schedule.times(false).untilNext(NOW)))
+        .isEqualTo("2030-01-31T12:00:00.008Z");
+    assertThat(NOW.plus(schedule.times(true).untilNext(NOW))).isEqualTo("2030-01-31T12:00:00.004Z");
   }
 
   @Test
