@@ -37,6 +37,26 @@ class SweepCountsTest extends Scenario {
   }
 
   @Test
+  void aNodeWhoseEngineIsBehindItsWritersDoesNotStopToCount() {
+    authority.directives = Directives.newBuilder().setVersion(1).setPaused(true).build();
+    rows.addAll(Collections.nCopies(600, new Row("gone", 1)));
+    pass(1000);
+    authority.fence("gone");
+    pass(1000);
+    authority.directives = Directives.newBuilder().setVersion(2).setRowsPerS(20).build();
+
+    for (int i = 0; i < 40; i++) {
+      Batch unapplied = new Batch(new Row("ann", 1));
+      unapplied.mayLand = new CompletableFuture<>();
+      node.gate().write(unapplied);
+      pass(100);
+    }
+
+    assertThat(rows).hasSizeLessThan(600);
+    assertThat(authority.reports).isNotEmpty().noneMatch(SweepReport::hasRowsLeft);
+  }
+
+  @Test
   void aCleanStopHandsOnWholeCountsAndACrashDoesNot() {
     stopCleanly();
     long afterStop = authority.fence("ann");

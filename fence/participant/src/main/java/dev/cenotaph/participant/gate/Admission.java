@@ -126,7 +126,7 @@ public final class Admission {
     if (passed.isEmpty()) {
       return new Judged(NOTHING, allOf(open));
     }
-    long admittedAt = loop.nanos();
+    long admittedAt = sweepBudget.admitting();
     CompletableFuture<?> stored = batch.admit(passed, position(), answered).toCompletableFuture();
     drain.track(position(), stored);
     admittedWrites.increment(passed.size());
@@ -184,7 +184,7 @@ public final class Admission {
       auditUntilSaved(refusal, audited);
       before.add(audited);
     }
-    long admittedAt = loop.nanos();
+    long admittedAt = sweepBudget.admitting();
     CompletableFuture<Void> handedOn = new CompletableFuture<>();
     CompletableFuture<?> applied =
         allOf(before)

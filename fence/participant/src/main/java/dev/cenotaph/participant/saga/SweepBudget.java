@@ -94,6 +94,13 @@ public final class SweepBudget {
     }
   }
 
+  /** Notes that writes are being admitted, and gives the time to pass to {@link #wrote}. */
+  public long admitting() {
+    long now = loop.nanos();
+    lastWriteAt = now;
+    return now;
+  }
+
   /** Notes that writes admitted at {@code admittedAt} have reached the engine. */
   public void wrote(long admittedAt) {
     long now = loop.nanos();
