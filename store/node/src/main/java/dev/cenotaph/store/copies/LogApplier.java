@@ -28,6 +28,9 @@ final class LogApplier {
   /** No client waits for a follower's engine, and larger batches cost it less. */
   private static final Duration GATHERING = Duration.ofMillis(100);
 
+  /** Each batch takes a barrier and wakes three threads, however few its records. */
+  private static final Duration CROWDED_GATHERING = Duration.ofMillis(300);
+
   /** An engine replays this many records in about a second. */
   private static final long READY_WITHIN_RECORDS = 200_000;
 
@@ -98,7 +101,8 @@ final class LogApplier {
       loop.schedule(
           Duration.ofNanos(Math.max(0, gatheredAtNanos - loop.nanos())),
           () -> {
-            gatheredAtNanos = loop.nanos() + GATHERING.toNanos();
+            gatheredAtNanos =
+                loop.nanos() + (host.isCrowded() ? CROWDED_GATHERING : GATHERING).toNanos();
             scheduled.set(false);
             step();
           });

@@ -19,7 +19,7 @@ import java.util.function.IntSupplier;
 /** A {@link NodeJournal} in the node's log folder, on threads that start at their first use. */
 public final class LiveJournal implements AutoCloseable {
   /** A start replays up to two such files, and each costs every busy log one sync. */
-  private static final long FILE_BYTES = 16 << 20;
+  private static final long FILE_BYTES = 64 << 20;
 
   private final ThreadLoop writer =
       new ThreadLoop(

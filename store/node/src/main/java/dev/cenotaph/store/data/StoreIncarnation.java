@@ -49,6 +49,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreIncarnation implements OpenData, Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
+
+  /** A checkpoint takes over ten syncs, so on a crowded node one of so few records waits longer. */
+  private static final long FEW_RECORDS = 10_000;
+
+  private static final int INTERVALS_FOR_FEW = 4;
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(20);
 
   /** The disk's budget is lifted once records have waited this long for the engine. */
@@ -335,8 +340,10 @@ public final class StoreIncarnation implements OpenData, Closeable {
   public void checkpointIfDue() {
     Tuning tuning = context.tuning();
     long records = applier.offset() - checkpointOffset();
+    int intervals = records < FEW_RECORDS && fencing.crowded() ? INTERVALS_FOR_FEW : 1;
     boolean old =
-        System.nanoTime() - checkpointNanos >= dueShare * tuning.checkpointInterval().toNanos();
+        System.nanoTime() - checkpointNanos
+            >= dueShare * intervals * tuning.checkpointInterval().toNanos();
     if (records >= dueShare * tuning.checkpointRecords()
         || engine.journalBytes() >= JOURNAL_BYTES
         || (old && (records > 0 || engine.hasSweepsToRedo()))) {

@@ -62,7 +62,8 @@ class LogApplierTest {
     var loop = new ManualLoop();
     var opened = new AtomicBoolean();
     try (WriteLog log = emptyLog(loop)) {
-      var target = new LogApplier.Target(dataOf(log.epochId(), opened), SINK, null);
+      CopyHost uncrowded = Reflection.newProxy(CopyHost.class, (self, method, arguments) -> false);
+      var target = new LogApplier.Target(dataOf(log.epochId(), opened), SINK, uncrowded);
       var applier = new LogApplier(loop, log, target, damage -> {});
       receive(log, 1);
       applier.advance(3);
