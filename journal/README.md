@@ -183,6 +183,8 @@ describes the product as it is.
 - [Background threads on idle cores](idle-threads.md)
 - [Where the fixed CPU cost goes](fixed-cpu-cost.md)
 - [A node is one participant](one-participant.md)
+- [One barrier for a node, and no relays](one-barrier-for-a-node.md)
+- [One sync for a node](one-sync-for-a-node.md)
 - [An erasure's cost with 400 services](many-services.md)
 - [A million writes a second in three zones](three-zones.md)
 

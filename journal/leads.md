@@ -11,7 +11,7 @@ They did not try replicas, search, moves, power loss or old disks with borrowed 
 
 The write path:
 
-- At full size a write mostly [waits for the authority](three-zones.md#where-the-time-goes). Relays have not been run on and off there. Six takeovers in that run had no fault, and were not traced.
+- At full size a write mostly [waits for the authority](three-zones.md#where-the-time-goes). Six takeovers in that run had no fault, and were not traced.
 - In memory, with eleven idle cores, a quiet second's p99 is 20 to 25 ms. The first five measured seconds are three to six times worse, on cold code. Either alone breaks the gate.
 - The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.
 - Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
@@ -25,10 +25,8 @@ The write path:
 
 Crowded nodes and hubs:
 
-- The orders name at most 256 of a store's disks (`KnownDisks.MOST`). What a recovery misses in a store of 1,200 copies was not examined.
-- Each copy has its own block cache, memtables and feed windows, and nothing bounds their sum on a node of 200 busy copies.
-- Logs share 32 threads. With 400 shards on one saturated disk there were 189 takeovers, of which a killed node explains about 67.
-- A replica needs one node for each shard, so 405 shards took 251 processes.
+- Each feed has its own window of 8 MiB. A node of 200 copies whose disk hangs could so be sent 1 GB.
+- A crowded node's logs share four threads, on which an upload's value and a new epoch are still synced.
 - A [gap between a hub's passes](alternatives/gap-between-passes.patch) should cut its 4.4 cores at 300 erasures a second, and has not been timed.
 - On a busy machine `PassPace` stays at two turns, and a burst of 917 erasures a second drained at about 660.
 - After `archive off`, every recovery needs `--archive` or `--no-archive`, for good. Bundles from before the archive was first set do not name it.

@@ -1,5 +1,7 @@
 # A thousand nodes: pacing, a hedge or a relay
 
+Relays have since been [deleted](one-barrier-for-a-node.md#relays-are-gone).
+
 ## The problem
 
 Every authority node answered every barrier, and the feasibility study saw two cores saturate near 110,000 a second. A

@@ -36,7 +36,7 @@ The format is unchanged, so this waits for no feature level. If 0.5.0 is put bac
 
 A round says that *this incarnation* still stands, and carries its shard's state and its marks. One round for the node would carry the same for each busy copy, and the authority would do the same work for each.
 What it could save is system calls, and sharing the connection saves those: all that a thread sends in one turn leaves together. It would also have needed a second protocol beside that of 0.5.0.
-This was reasoned, and the other design was not built. So relays are as they were, and the question whether they pay is still open.
+That was reasoned, and wrong. A node now has [one barrier](one-barrier-for-a-node.md).
 
 ## Threads
 
@@ -116,6 +116,16 @@ So the protocol leaves room for a takeover in 0.3 s, and what is slow at peak is
 
 ## Not done
 
-- **Each copy has its own write log.** With 400 shards, 20,000 writes a second share almost no frames, so they need about 60,000 syncs a second. One log for a node is the remedy, and the goal for the p99 needs it. Measure after that whether a node also needs one round for all its copies.
-- Each copy's saga reads every fence to find its own, and each has its own block cache, memtables and feed windows. Only the gates' memory is bounded for the node.
-- The orders name at most 256 of a store's disks, so a recovery from the store nodes alone learns of only some of 1,200.
+- Each copy's saga reads every fence to find its own.
+
+The logs have since come to [share a sync and four threads](one-sync-for-a-node.md), and the engines' memory has bounds.
+
+## The list of disks
+
+The orders named at most 256 of a store's disks. That gave no wrong answer as a rule, since a recovery that finds a full list has certificates say that disks may be forgotten. But a store of 1,200 copies would always have said so.
+And two lists that each had room could overflow when joined, with no such word. From level 6 the list has 4,096, and says whether it has ever dropped one.
+
+## Hand-overs for a slow authority
+
+A primary that could not reach the authority gave way to a follower that had not been late for 700 ms. An idle follower asks every 500 ms and is late after 250 more, so it often qualified while the authority was slow for all. A resting one nearly always did.
+It must now have been in touch for 3 s. `TakeoverTest.anAuthorityThatIsSlowForAllMovesNoShard` failed on all eight seeds before.

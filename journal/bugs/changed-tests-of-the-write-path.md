@@ -9,7 +9,7 @@ For files that are new in that range, it read the changes that their authors nam
 |---|---|---|
 | `ReseedTest.aFollowerLeavesADamagedSegment…` | It uses a queue, which borrows nothing. It no longer shows that an idle key-value follower gets past a damaged segment and purges by itself. For such damage, `BorrowedValuesTest` expects an alert and deletes the data folder as an operator would. | Add the key-value case, as expected to fail if it does. |
 | `test_local_fence.py` | A set of stores replaced the count of refusals, after a real failure. The set is stricter about who refused, but lets repeats pass. That was the bug `refusals-1`. | Done. It now requires exactly one from each store. |
-| `HostTest`, backlogs | A new erasure has 500 ms, not 10. The backlog's floor is 1,000, not 4,000, and the end has 10 s, not 2. The 300 ms for a burst is gone. Calls now take 50 ms and the burst is larger, which explains some of it. The order is newly checked. | Keep a case with instant stores and the old times. |
+| `HostTest`, backlogs | A new erasure has 500 ms, not 10. The backlog's floor is 1,000, not 4,000, and the end has 10 s, not 2. The 300 ms for a burst is gone. Calls now take 50 ms and the burst is larger, which explains some of it. The order is newly checked. | Done: `storesThatAnswerAtOnce…` has the old times and floor. |
 | `PutBackCopiesTest.theMarkThatWentAhead…` (new) | Any outcome but acceptance repeats the write, with no limit, so a wrong refusal passes. The writer's alert may come late, and from another primary. | Repeat only an unknown outcome, a few times. |
 | `MembersTest.norWhenBothDo` | From the loss of two disks on, no hashes are compared, even within one history. Rival histories must differ, so the old check was wrong here. Positions and "no read is served" are still checked, and no other test is affected. | Compare hashes within each history. |
 | `RocksRateLimiterTest`, deleted with its class | `RocksBudgetTest` checks that bytes are counted and runs are owed. It does not check the limiter's rate, or that a flush keeps up with the writes. | Assert the rate under a cut and under a debt. |
