@@ -3,6 +3,7 @@ package dev.cenotaph.client;
 import com.google.common.collect.MapMaker;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -16,10 +17,12 @@ import java.util.concurrent.TimeUnit;
 final class Beat {
   private record Key(ScheduledExecutorService thread, FlushSchedule.Times times) {}
 
+  private record Step(String node, Runnable work) {}
+
   private static final Map<Key, Beat> IN_USE = new MapMaker().weakValues().makeMap();
 
   private final Key key;
-  private List<Runnable> steps = new ArrayList<>();
+  private List<Step> steps = new ArrayList<>();
 
   private Beat(Key key) {
     this.key = key;
@@ -30,9 +33,9 @@ final class Beat {
   }
 
   /** Runs the step once, at the next of the times. */
-  void next(Runnable step) {
+  void next(String node, Runnable step) {
     synchronized (this) {
-      steps.add(step);
+      steps.add(new Step(node, step));
       if (steps.size() > 1) {
         return;
       }
@@ -43,11 +46,13 @@ final class Beat {
 
   /** Each step is a task, so that one which throws costs the others nothing. */
   private void strike() {
-    List<Runnable> due;
+    List<Step> due;
     synchronized (this) {
       due = steps;
       steps = new ArrayList<>(due.size());
     }
-    due.forEach(key.thread::execute);
+    // With one order on every thread, each node's batches arrive close together.
+    due.sort(Comparator.comparing(Step::node));
+    due.forEach(step -> key.thread.execute(step.work));
   }
 }

@@ -41,7 +41,7 @@ final class Ticker {
                 Beat.of(node.thread(), schedule.times(/* quickly= */ true)));
         beats = known;
       }
-      (schedule.isQuick() ? known.quick : known.slow).next(tick);
+      (schedule.isQuick() ? known.quick : known.slow).next(node.node(), tick);
     }
   }
 
