@@ -2,7 +2,6 @@ package dev.cenotaph.launcher;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.base.Splitter;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import dev.cenotaph.core.Io;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -53,9 +51,6 @@ final class IdleThreads implements AutoCloseable {
 
   /** An overload is over once the cores are no busier than this. */
   private static final double MOST_BUSY_SHARE = 0.92;
-
-  /** The place in a thread's stat file, counted from the field after its name: see proc(5). */
-  private static final int POLICY = 38;
 
   private static final int SCANS_A_LOOK_AT_ALL = 8;
 
@@ -145,21 +140,13 @@ final class IdleThreads implements AutoCloseable {
     watched.clear();
   }
 
-  static int policyOf(Path thread) throws IOException {
-    String stat = Files.readString(thread.resolve("stat"), ISO_8859_1);
-    List<String> fields = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
-    return Integer.parseInt(fields.get(POLICY));
-  }
-
   private void meet(Path folder) {
     int id = Integer.parseInt(String.valueOf(folder.getFileName()));
     try {
       String name = Files.readString(folder.resolve("comm"), ISO_8859_1).strip();
+      ThreadRanks.rank(id, name);
       if (!overloaded && BACKGROUND.matcher(name).matches()) {
         watched.put(folder, new Watched(id, name, folder));
-      } else if (policyOf(folder) == IDLE) {
-        // It has inherited that from the thread that started it.
-        setPolicy(id, ORDINARY);
       }
     } catch (IOException ended) {
       // There is nothing left to watch.

@@ -3,6 +3,7 @@ package dev.cenotaph.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,20 @@ class IdleThreadsTest {
 
     threads.close();
     assertThat(policyOf(flusher)).isEqualTo(IdleThreads.ORDINARY);
+  }
+
+  @Test
+  void anEngineGivesWayToALogThoughThatHasInheritedItsRank() throws Exception {
+    Process engine = start("engine");
+    Process log = start("log-7-1", "nice", "-n", "10");
+    Process other = start("pulse-1-1");
+    int ordinary = statOf(other, 19);
+
+    threads.scan(List.of(engine.pid(), log.pid(), other.pid()));
+
+    assertThat(statOf(engine, 19)).isEqualTo(Math.min(19, ordinary + 5));
+    assertThat(statOf(log, 19)).isEqualTo(ordinary);
+    assertThat(statOf(other, 19)).isEqualTo(ordinary);
   }
 
   @Test
@@ -143,7 +158,14 @@ class IdleThreadsTest {
   }
 
   private static int policyOf(Process shell) throws IOException {
-    return IdleThreads.policyOf(threadOf(shell));
+    return statOf(shell, 41);
+  }
+
+  /** By the field's number in proc(5). */
+  private static int statOf(Process shell, int field) throws IOException {
+    String stat = Files.readString(threadOf(shell).resolve("stat"));
+    return Integer.parseInt(
+        Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2)).get(field - 3));
   }
 
   private static Path threadOf(Process shell) {
