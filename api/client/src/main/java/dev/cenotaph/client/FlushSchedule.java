@@ -20,8 +20,10 @@ final class FlushSchedule {
    */
   private static final int SMOOTHING = 128;
 
-  private static final double QUICK_BELOW_LINGERS = 0.55;
-  private static final double SLOW_ABOVE_LINGERS = 0.7;
+  /** Twice the messages gain nothing unless a round is over before the next begins. */
+  private static final double QUICK_BELOW_LINGERS = 0.45;
+
+  private static final double SLOW_ABOVE_LINGERS = 0.55;
 
   private final long lingerNanos;
   private long answerNanos;

@@ -26,7 +26,10 @@ class FlushScheduleTest {
     answer(500, 2, true);
     assertThat(period()).isEqualTo(LINGER.dividedBy(2));
 
-    answer(500, 7, true);
+    answer(500, 5, true);
+    assertThat(period()).isEqualTo(LINGER);
+
+    answer(500, 4, true);
     assertThat(period()).isEqualTo(LINGER);
 
     answer(500, 2, false);
