@@ -80,7 +80,7 @@ public final class Jvm {
           "-XX:Tier4CompileThreshold=2250",
           "-XX:Tier3InvokeNotifyFreqLog=7");
 
-  private static final int FIRST_JAVA_WITHOUT_PREVENTIVE_GC = 20;
+  private static final int FIRST_JAVA_WITHOUT_SWEEPER = 20;
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
 
   /** Beyond this many, a node's copies only divide the same memory more finely. */
@@ -204,9 +204,16 @@ public final class Jvm {
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
             : shortPauses(heapMib, writesWaitFor(layout, node)));
-    if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_PREVENTIVE_GC) {
+    if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_SWEEPER) {
       // Those collections copy all of the old generation's candidates in one long pause.
       options.add("-XX:-G1UsePreventiveGC");
+      // The sweeper would otherwise walk all compiled code every second or two, for minutes.
+      options.add("-XX:SweeperThreshold=20");
+      if (!layout.spec(node).hub()) {
+        // Looking for classes to unload takes 20 ms of each marking's pause, and finds none. Later
+        // Javas have no sweeper, and need that step to free compiled code.
+        options.add("-XX:-ClassUnloadingWithConcurrentMark");
+      }
     }
     if (nodes * CORES_FOR_FULL_COMPILING > cores) {
       options.addAll(BRIEF_COMPILING);
@@ -273,6 +280,8 @@ public final class Jvm {
         "-XX:MaxTenuringThreshold=1",
         "-XX:GCTimeRatio=4",
         "-XX:MinHeapFreeRatio=50",
+        // At the default of 45, a heap that has just grown to half full is marked without end.
+        "-XX:InitiatingHeapOccupancyPercent=60",
         "-XX:MaxHeapFreeRatio=100",
         "-XX:MaxGCPauseMillis=10",
         "-XX:G1HeapRegionSize=4m",
