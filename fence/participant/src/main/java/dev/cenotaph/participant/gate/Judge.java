@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules that the gate applies, by the fences that the node holds at the moment. */
 public final class Judge implements ReadFilter, Writes.Fences {
-  private record Writer(String subject, long generation) {}
-
   private final FenceLog fences;
   private final Predicate<Claim> undecided;
 
@@ -63,13 +61,14 @@ public final class Judge implements ReadFilter, Writes.Fences {
    * make one audit event.
    */
   <W extends Claim> Collection<Refusal.Builder> replay(List<W> records, Consumer<W> live) {
-    Map<Writer, Refusal.Builder> refusals = new LinkedHashMap<>();
+    // A record as the key would cost the loop several milliseconds at its first use.
+    Map<Map.Entry<String, Long>, Refusal.Builder> refusals = new LinkedHashMap<>();
     for (W record : records) {
       Refusal.Builder objection = objection(record);
       if (objection == null) {
         live.accept(record);
       } else {
-        Writer writer = new Writer(record.subject(), record.generation());
+        var writer = Map.entry(record.subject(), record.generation());
         Refusal.Builder event = refusals.computeIfAbsent(writer, first -> objection);
         event.setReplayedRecords(event.getReplayedRecords() + 1);
       }
