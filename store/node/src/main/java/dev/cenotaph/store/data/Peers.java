@@ -283,19 +283,25 @@ public final class Peers {
     return !node.equals(config.name()) && copiesOf(shard).contains(node);
   }
 
-  /** Whether the caller is a backup-fed replica's node for this shard, or one that joined empty. */
+  /**
+   * Whether the caller is a node of a backup-fed replica that may hold this shard. Any may, unless
+   * it is known to have been laid out with one other shard.
+   */
   public boolean isReplica(Grant caller, int shard) {
     String its = StoreSpec.storeOfNode(caller.name());
     int number = numberOf(caller.name());
-    // A replica that joined later is not in this node's configuration; its grant names the store.
-    boolean follows =
-        caller.stores().contains(store.name())
-            || config.cluster().stores().stream()
-                .anyMatch(
-                    other -> other.name().equals(its) && store.name().equals(other.primary()));
-    return follows
-        && !its.equals(store.name())
-        && (number == shard % store.shards() || number >= store.shards());
+    Optional<StoreSpec> configured =
+        config.cluster().stores().stream()
+            .filter(other -> other.name().equals(its) && store.name().equals(other.primary()))
+            .findAny();
+    if (configured.isEmpty()) {
+      // A replica that joined later is not in this node's configuration; its grant names the store.
+      return caller.stores().contains(store.name()) && !its.equals(store.name());
+    }
+
+    return configured.get().nodeCount() < store.shards()
+        || number == shard % store.shards()
+        || number >= store.shards();
   }
 
   /**
