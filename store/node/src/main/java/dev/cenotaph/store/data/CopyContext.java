@@ -8,12 +8,16 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.SharedSyncs;
 import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.split.Ownership;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,6 +99,16 @@ public record CopyContext(
   /** The write log, for one opening of the data that follows it. */
   public LogFolder writeLog() {
     return layout.writeLog(identity.store(), new LendingRule(this)::allows);
+  }
+
+  /** A new connection to another node, which the caller shuts down. */
+  public ManagedChannel dial(String node) {
+    NodeSpec found =
+        peers
+            .node(node)
+            .orElseThrow(
+                Status.UNAVAILABLE.withDescription("It has no address")::asRuntimeException);
+    return Channels.peer(config, found.rpc());
   }
 
   public DataFolder data() {

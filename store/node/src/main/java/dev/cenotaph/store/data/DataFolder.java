@@ -82,6 +82,20 @@ public record DataFolder(Path root) {
     }
   }
 
+  /** The same, but nothing is left of it unless it is sound. */
+  public @Nullable String dropIncomingIfDamaged(StoreKind kind) throws IOException {
+    boolean sound = false;
+    try {
+      String damage = damageInIncoming(kind);
+      sound = damage == null;
+      return damage;
+    } finally {
+      if (!sound) {
+        Io.checked(this::tidy);
+      }
+    }
+  }
+
   /** Throws unless an engine can open what is ready for {@link #swapIn}, which then goes. */
   public void requireIncomingOpens(StoreKind kind) throws IOException {
     try {

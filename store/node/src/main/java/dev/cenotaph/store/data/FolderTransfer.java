@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -12,7 +13,6 @@ import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.Channel;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,9 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a backup's files from one node to another, in pieces. */
 public final class FolderTransfer {
@@ -54,35 +56,50 @@ public final class FolderTransfer {
     }
   }
 
+  /** A folder's pieces as they arrive. The caller must end their call, in case it failed here. */
+  public interface Pieces {
+    /** The next piece, or null at the end. */
+    @Nullable BackupPiece next() throws IOException;
+
+    static Pieces of(Iterator<BackupPiece> call) {
+      return () -> Iterators.getNext(call, null);
+    }
+  }
+
   /**
-   * Fetches a backup from a primary, to lie beside the data until it is swapped in. A failure
-   * leaves nothing of it. The caller must end the call, in case it failed here.
+   * Takes in another node's folder, for a seed, a move or a repair. It lies beside the data until
+   * it is swapped in. A failure leaves nothing of it.
    *
    * @param progress is run at each piece
    */
-  public static void fetch(
-      Channel primary, Position from, DataFolder data, Fencing own, Runnable progress)
+  public static void fetch(Pieces pieces, DataFolder data, Fencing own, Runnable progress)
       throws IOException {
     // A shard is short of a copy meanwhile, so this may take all that the disk spares.
     try (var unused = DiskBudget.node().owe(() -> 0.5)) {
-      var receiver = new Receiver(data.prepare());
-      for (var pieces = ReplicationGrpc.newBlockingStub(primary).seed(from); pieces.hasNext(); ) {
-        BackupPiece piece = pieces.next();
+      var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw);
+      for (BackupPiece piece = pieces.next(); piece != null; piece = pieces.next()) {
         awaitFences(own, piece.getFencePosition());
         receiver.receive(piece);
         progress.run();
       }
-    } catch (IOException | StatusRuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       // No sweep or purge would reach the rows of half a backup.
       data.tidy();
       throw e;
     }
   }
 
+  /** The same, for a primary's backup. */
+  public static void seed(
+      Channel primary, Position from, DataFolder data, Fencing own, Runnable progress)
+      throws IOException {
+    fetch(Pieces.of(ReplicationGrpc.newBlockingStub(primary).seed(from)), data, own, progress);
+  }
+
   /** A node that lacks a subject's reopening would sweep the new rows by the old tombstone. */
   private static void awaitFences(Fencing own, long position) throws IOException {
     long deadline = System.nanoTime() + FENCES_PATIENCE.toNanos();
-    while (own.heldPosition() < position) {
+    while (position > 0 && own.heldPosition() < position) {
       if (System.nanoTime() - deadline > 0) {
         throw new IOException(
             "The authority has yet to give this node the fences that its primary holds");
@@ -95,7 +112,7 @@ public final class FolderTransfer {
    * Writes pieces into a folder. It syncs as it goes, within the {@link DiskBudget} if the sender
    * allows.
    */
-  public static final class Receiver {
+  static final class Receiver {
     private static final int BLOCK_BYTES = 4096;
 
     private final Path root;
@@ -103,16 +120,12 @@ public final class FolderTransfer {
     private final Set<Path> unsynced = new HashSet<>();
     private long unsyncedBytes;
 
-    public Receiver(Path root) {
-      this(root, DiskBudget.node()::draw);
-    }
-
     Receiver(Path root, LongConsumer budget) {
       this.budget = budget;
       this.root = root.normalize();
     }
 
-    public void receive(BackupPiece piece) throws IOException {
+    void receive(BackupPiece piece) throws IOException {
       Path path = root.resolve(piece.getPath()).normalize();
       if (!path.startsWith(root)) {
         throw new IOException("The other node sent a path outside its backup");

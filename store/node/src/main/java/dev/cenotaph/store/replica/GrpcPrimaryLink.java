@@ -167,18 +167,17 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
       Position position = position(context.identity().shard(), from);
       blocking(
           () ->
-              FolderTransfer.fetch(
+              FolderTransfer.seed(
                   channel, position, context.data(), store.fencing(), listener::onProgress));
       // In a move, these rows take the place of those that the old node has.
       boolean moving = context.peers().copiesOf(context.identity().shard()).size() > 1;
       String damage =
           listener.takesDamaged() || (from.offset() == 0 && !moving)
               ? null
-              : context.data().damageInIncoming(context.identity().store().kind());
+              : context.data().dropIncomingIfDamaged(context.identity().store().kind());
       if (damage == null) {
         listener.onFetched();
       } else {
-        Io.checked(context.data()::tidy);
         listener.onDamaged(damage);
       }
     } catch (IOException e) {

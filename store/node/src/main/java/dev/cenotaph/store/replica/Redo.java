@@ -2,11 +2,10 @@ package dev.cenotaph.store.replica;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.store.data.ReceivedLog;
-import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.replication.OpenData;
-import java.io.IOException;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Replays what an earlier process had received beyond its checkpoint. On the follower's loop. */
@@ -28,32 +27,15 @@ public final class Redo implements AutoCloseable {
   }
 
   public void start() {
-    loop.execute(this::step);
+    loop.execute(() -> data.replayer().replayAll(reader::read, files, loop, this::finish));
   }
 
-  private void step() {
-    List<Frame> frames = reader.read();
-    if (!frames.isEmpty() && replay(frames)) {
-      // A step is a task of its own, because a future would swallow a disk's failure.
-      data.replayer().room().thenRun(() -> loop.execute(this::step));
-    } else {
-      reader.close();
-      data.replayer().applied().thenRun(() -> loop.execute(this::finish));
-    }
-  }
-
-  private boolean replay(List<Frame> frames) {
-    try {
-      data.replayer().replay(frames, files);
-      return true;
-    } catch (IOException e) {
+  private void finish(@Nullable LogDamagedException damage) {
+    reader.close();
+    if (damage != null) {
       LoggerFactory.getLogger(Redo.class)
-          .error("The rest of what the replica had received is lost: {}", e.getMessage());
-      return false;
+          .error("The rest of what the replica had received is lost: {}", damage.getMessage());
     }
-  }
-
-  private void finish() {
     if (data.replayer().offset() > data.checkpointOffset()) {
       data.checkpoint();
     }

@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.log.ChangeSink;
-import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogEnvironment;
@@ -12,7 +11,6 @@ import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.ReplicationException.Kind;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -203,29 +201,17 @@ public final class PrimaryLog implements FeedSource, AutoCloseable {
       // Should the log prove damaged, the data must still fit a good copy of it.
       data.follow(log.lastWrittenEpochId());
       reader = log.readAfter(from);
-      replay(reader);
+      replayer.replayAll(reader::read, log.valueFiles(), PrimaryLog.this::later, this::rolled);
     }
 
-    private void replay(LogReader source) {
-      try {
-        List<Frame> frames = source.read();
-        if (frames.isEmpty()) {
-          log.checkTail();
-          onceApplied(this::askAuthority);
-        } else {
-          replayer.replay(frames, log.valueFiles());
-          after(replayer.room(), () -> replay(source));
-        }
-      } catch (LogDamagedException e) {
-        onceApplied(() -> stayOut(String.valueOf(e.getMessage())));
-      } catch (IOException e) {
-        throw new UncheckedIOException("Cannot read the log", e);
-      }
-    }
-
-    private void onceApplied(Runnable step) {
+    private void rolled(@Nullable LogDamagedException met) {
       closeReader();
-      after(replayer.applied(), step);
+      LogDamagedException damage = met == null ? log.tailDamage() : met;
+      if (damage == null) {
+        askAuthority();
+      } else {
+        stayOut(String.valueOf(damage.getMessage()));
+      }
     }
 
     /** A log that was wiped or put back looks sound, and only the authority knows better. */

@@ -1,19 +1,25 @@
 package dev.cenotaph.store.replication;
 
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.store.log.ChangeSink;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.Records;
 import dev.cenotaph.store.log.ValueFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes log frames through the gate into the engine, for a primary that rolls forward and for a
@@ -75,6 +81,32 @@ public final class Replayer {
       room = oldest.applied();
     }
     return room;
+  }
+
+  /**
+   * Replays frames until they end or are damaged, and goes on once those before are applied.
+   *
+   * @param loop runs each step as a task of its own, since a future would swallow a disk's failure
+   * @param then is given the damage, or null
+   */
+  public void replayAll(
+      Io.Call<List<Frame>> source,
+      ValueFiles files,
+      Executor loop,
+      Consumer<@Nullable LogDamagedException> then) {
+    try {
+      List<Frame> frames = source.call();
+      if (frames.isEmpty()) {
+        applied().thenRun(() -> loop.execute(() -> then.accept(null)));
+      } else {
+        replay(frames, files);
+        room().thenRun(() -> loop.execute(() -> replayAll(source, files, loop, then)));
+      }
+    } catch (LogDamagedException e) {
+      applied().thenRun(() -> loop.execute(() -> then.accept(e)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read the log", e);
+    }
   }
 
   /** Submits the frames that come next, or none of them if one cannot be decoded. */

@@ -1,6 +1,8 @@
 package dev.cenotaph.store.writable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.DonateReply;
@@ -8,7 +10,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -42,15 +43,11 @@ final class Donation implements StreamObserver<BackupPiece> {
     call.request(1);
   }
 
-  /** Blocks until the whole backup is in the folder. */
-  void writeTo(Path folder) throws IOException {
+  /** Blocks until the whole backup is ready to be swapped in. */
+  void fetchInto(DataFolder data, Fencing own) throws IOException {
     try {
-      var receiver = new FolderTransfer.Receiver(folder);
       call.request(PIECES_AHEAD);
-      for (BackupPiece piece = next(); piece != null; piece = next()) {
-        receiver.receive(piece);
-        call.request(1);
-      }
+      FolderTransfer.fetch(this::next, data, own, () -> call.request(1));
     } catch (IOException e) {
       call.onError(Status.ABORTED.withDescription(e.toString()).asRuntimeException());
       throw e;

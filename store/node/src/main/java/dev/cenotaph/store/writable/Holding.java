@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.data.Backup;
@@ -9,8 +10,8 @@ import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -110,23 +111,18 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
     return lineage.until(lastRecord()).newest().number();
   }
 
-  /** Fills a folder. */
-  interface Transfer {
-    void to(Path folder) throws IOException;
-  }
-
   /**
    * Gets another node's holding ready to be swapped in.
    *
    * @throws IllegalStateException if it cannot be had
    */
-  void fetchInto(DataFolder data, Transfer transfer) throws IOException {
+  void fetchInto(DataFolder data, Io.Action transfer) throws IOException {
     try {
-      transfer.to(data.prepare());
+      transfer.run();
       if (data.incomingMarker().offset() < reaches.offset()) {
         throw new IOException("It sent less than it had offered");
       }
-    } catch (IOException e) {
+    } catch (IOException | StatusRuntimeException e) {
       data.tidy();
       throw new IllegalStateException(
           "Cannot fetch the copy of " + node + ", so nothing has changed. " + e.getMessage(), e);

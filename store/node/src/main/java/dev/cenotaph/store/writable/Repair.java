@@ -251,7 +251,7 @@ final class Repair {
       Salvage.fetch(
           context, source, Position.newBuilder().setShard(context.identity().shard()), fences);
     } else {
-      source.fetchInto(data, folder -> survivors.fetch(source.node(), folder));
+      source.fetchInto(data, () -> survivors.fetch(source.node(), data, fences));
     }
   }
 

@@ -2,8 +2,7 @@ package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.protocol.config.NodeSpec;
-import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
@@ -140,9 +139,7 @@ final class Reseed implements AutoCloseable {
         new OtherCopies(context).backUp(primary, kept.needed());
       }
       LOG.info("Rebuilding shard {} from a backup of {}", context.identity().shard(), primary);
-      NodeSpec node =
-          context.peers().node(primary).orElseThrow(() -> new IOException("It has no address"));
-      fetching = new Fetch(primary, Channels.peer(context.config(), node.rpc()));
+      fetching = new Fetch(primary, context.dial(primary));
       if (closed) {
         keepOnlyFrom(null);
       }
@@ -152,11 +149,13 @@ final class Reseed implements AutoCloseable {
               .setThoughDamaged(damaged.size() > 1)
               .addAllDamaged(damaged)
               .build();
-      FolderTransfer.fetch(
+      FolderTransfer.seed(
           fetching.channel(), nothing, context.data(), fencing, () -> refusal = null);
-      context.data().requireIncomingOpens(context.identity().store().kind());
-      if (kept != null) {
-        requireSound();
+      StoreKind kind = context.identity().store().kind();
+      context.data().requireIncomingOpens(kind);
+      String damage = kept == null ? null : context.data().dropIncomingIfDamaged(kind);
+      if (damage != null) {
+        throw new IOException("Its backup is damaged too: " + damage);
       }
       refusal = null;
       fetched = wanted;
@@ -170,18 +169,6 @@ final class Reseed implements AutoCloseable {
       busy.set(false);
     } finally {
       keepOnlyFrom(null);
-    }
-  }
-
-  private void requireSound() throws IOException {
-    try {
-      String damage = context.data().damageInIncoming(context.identity().store().kind());
-      if (damage != null) {
-        throw new IOException("Its backup is damaged too: " + damage);
-      }
-    } catch (IOException e) {
-      context.data().tidy();
-      throw e;
     }
   }
 

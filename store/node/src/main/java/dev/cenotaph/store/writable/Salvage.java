@@ -3,11 +3,10 @@ package dev.cenotaph.store.writable;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
-import dev.cenotaph.protocol.config.NodeSpec;
-import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
+import dev.cenotaph.store.data.FolderTransfer.Pieces;
 import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.RollForward;
@@ -18,7 +17,6 @@ import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,27 +68,19 @@ final class Salvage {
   static void fetch(CopyContext context, Holding offer, Position.Builder shard, Fencing fences)
       throws IOException {
     Position wanted = shard.setOffset(offer.reaches().offset()).build();
-    offer.fetchInto(
-        context.data(), folder -> receive(context, offer.node(), wanted, folder, fences));
+    offer.fetchInto(context.data(), () -> receive(context, offer.node(), wanted, fences));
   }
 
-  private static void receive(
-      CopyContext context, String node, Position wanted, Path folder, Fencing fences)
+  private static void receive(CopyContext context, String node, Position wanted, Fencing fences)
       throws IOException {
-    NodeSpec source =
-        context.peers().node(node).orElseThrow(() -> new IOException("It has no address"));
-    ManagedChannel channel = Channels.peer(context.config(), source.rpc());
+    ManagedChannel channel = context.dial(node);
     try {
-      var receiver = new FolderTransfer.Receiver(folder);
-      for (var pieces = ReplicationGrpc.newBlockingStub(channel).salvage(wanted);
-          pieces.hasNext(); ) {
-        receiver.receive(pieces.next());
-      }
-    } catch (StatusRuntimeException e) {
-      throw new IOException(e.getMessage(), e);
+      var pieces = Pieces.of(ReplicationGrpc.newBlockingStub(channel).salvage(wanted));
+      FolderTransfer.fetch(pieces, context.data(), fences, () -> {});
     } finally {
       channel.shutdownNow();
     }
+    Path folder = context.data().incoming();
     if (Files.exists(folder.resolve(LOG))) {
       try (JournaledEngine engine = context.openEngine(folder);
           WriteLog log = new WriteLog(Layout.logIn(folder.resolve(LOG)));

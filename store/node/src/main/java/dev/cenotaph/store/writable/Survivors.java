@@ -1,8 +1,9 @@
 package dev.cenotaph.store.writable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.Fencing;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -56,12 +57,15 @@ final class Survivors {
     return offers.values().stream().sorted(Comparator.comparing(Holding::node)).toList();
   }
 
-  /** Blocks until the folder holds a replica's copy. */
-  void fetch(String node, Path folder) throws IOException {
+  /** Blocks until a replica's copy is ready to be swapped in. */
+  void fetch(String node, DataFolder data, Fencing own) throws IOException {
     var donation = new CompletableFuture<Donation>();
     request = new Request(node, donation);
     try {
-      donation.orTimeout(Donation.PATIENCE.toSeconds(), TimeUnit.SECONDS).join().writeTo(folder);
+      donation
+          .orTimeout(Donation.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+          .join()
+          .fetchInto(data, own);
     } catch (CompletionException e) {
       throw new IOException("The replica did not begin to send", e);
     } finally {
