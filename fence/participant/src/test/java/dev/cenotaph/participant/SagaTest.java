@@ -38,6 +38,29 @@ class SagaTest extends Scenario {
   }
 
   @Test
+  void aNodeThatTakesWritesSweepsOnItsOwnBeatAndAnIdleOneAtOnce() {
+    pass(1000);
+    long whileIdle = authority.fence("ann");
+    write(new Row("ann", 1));
+    pass(20);
+    assertThat(authority.confirmed.contains(whileIdle)).isTrue();
+
+    write(new Row("bob", 1));
+    long first = authority.fence("bob");
+    write(new Row("dee", 1));
+    long second = authority.fence("cy");
+    write(new Row("dee", 1));
+    int callsBefore = sweepCalls;
+    pass(20);
+    assertThat(authority.confirmed.contains(first)).isFalse();
+
+    pass(100);
+    assertThat(authority.confirmed.contains(first)).isTrue();
+    assertThat(authority.confirmed.contains(second)).isTrue();
+    assertThat(sweepCalls).isEqualTo(callsBefore + 1);
+  }
+
+  @Test
   void halfOfASplitSweepsTheOtherHalfsSubjectsWhileItHoldsThem() {
     write(new Row("ann", 1));
     store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null);

@@ -38,6 +38,11 @@ public final class Saga {
 
   private static final Logger LOG = LoggerFactory.getLogger(Saga.class);
 
+  private static final Duration BEAT = Duration.ofMillis(100);
+
+  /** More are a burst, through which passes follow each other without a break anyway. */
+  private static final int MOST_AWAITING_BEAT = 64;
+
   private static final Duration WHILE_STOPPING = Duration.ofMillis(5);
 
   /**
@@ -72,6 +77,8 @@ public final class Saga {
   private long takenAt;
   private long stalledBy;
   private boolean beganEmpty;
+  private boolean awaitsBeat;
+  private boolean beatHasCome;
 
   /**
    * Every fence after this position is for a subject that another shard owns, so it is not urgent.
@@ -309,7 +316,9 @@ public final class Saga {
     }
     boolean takeAll = hosted || quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
     if (taken.watermark() < (takeAll ? fences.position() : ownThrough)) {
-      takeIfIdle(newest, () -> batches.forNewest(todo(), taken));
+      if (!newest.busy && isTimeForNewest()) {
+        takeIfIdle(newest, () -> batches.forNewest(todo(), taken));
+      }
       takeIfIdle(backlog, () -> batches.forBacklog(todo(), inspections::batch));
     }
     if (!exceptional.busy) {
@@ -355,6 +364,29 @@ public final class Saga {
     long through = Math.min(fences.position(), tools.drain().leastPosition());
     take(backlog, todo().intersect(Positions.range(1, through)), Positions.NONE);
     progress.hurryRiders();
+  }
+
+  /**
+   * All nodes hear of an erasure at once, and their syncs together would hold up every write on a
+   * disk that they share. So a node that takes writes waits for its own beat.
+   */
+  private boolean isTimeForNewest() {
+    boolean many = fences.position() - taken.watermark() > MOST_AWAITING_BEAT;
+    if (hosted || many || beatHasCome || quarantined() || tools.budget().idle()) {
+      beatHasCome = false;
+      return true;
+    }
+    if (!awaitsBeat) {
+      awaitsBeat = true;
+      loop.onNextBeat(
+          BEAT,
+          () -> {
+            awaitsBeat = false;
+            beatHasCome = true;
+            changed.run();
+          });
+    }
+    return false;
   }
 
   private void takeIfIdle(Lane lane, Supplier<Positions> batch) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,15 @@ public final class CommitFile implements AutoCloseable {
   private static final Duration LATE_WRITE_AFTER = Duration.ofMillis(100);
   private static final int SECTOR_BYTES = 512;
   private static final int SECTORS_PER_PAGE = 8;
+
+  /** Writing so many unchanged pages takes a disk less time than another request does. */
+  private static final int MOST_PAGES_BRIDGED = 4;
+
+  /** A disk whose syncs are quicker than this has room for them all. */
+  private static final long SHORTEST_REST_NANOS = Duration.ofMillis(1).toNanos() / 4;
+
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(2).toNanos();
+
   private static final int LENGTH_AT = 4;
   private static final int RECORD_AT = 8;
 
@@ -58,6 +68,7 @@ public final class CommitFile implements AutoCloseable {
   private byte[] image;
 
   private int nextSector;
+  private long restsUntilNanos = System.nanoTime();
   private boolean retryIsDue;
   private boolean warned;
 
@@ -121,15 +132,27 @@ public final class CommitFile implements AutoCloseable {
     return Optional.ofNullable(synced.get(copy));
   }
 
+  /**
+   * Marks come without a break, and syncs in a row would take a third of a shared disk's requests.
+   * So each is followed by a rest of its own length, in which more marks gather.
+   */
   private void write() {
+    LockSupport.parkNanos(restsUntilNanos - System.nanoTime());
     Map<CopyId, HeardCommits> batch = new HashMap<>(unsynced);
     batch.entrySet().removeAll(written.entrySet());
     if (batch.isEmpty() || retryIsDue) {
       return;
     }
     written.putAll(batch);
+    long beganNanos = System.nanoTime();
     try {
       syncs.write(file, () -> writeSectors(batch), () -> noteSynced(batch));
+      long nowNanos = System.nanoTime();
+      long tookNanos = nowNanos - beganNanos;
+      restsUntilNanos =
+          tookNanos < SHORTEST_REST_NANOS
+              ? nowNanos
+              : nowNanos + Math.min(tookNanos, LONGEST_REST_NANOS);
     } catch (UncheckedIOException e) {
       retryLater(e);
     }
@@ -142,12 +165,15 @@ public final class CommitFile implements AutoCloseable {
     batch.keySet().forEach(syncListener);
   }
 
-  /** The disk is given whole pages anyway, so neighbouring pages' changes share a system call. */
+  /** The disk is given whole pages anyway, and changes to nearby pages share a request. */
   private void writeSectors(Map<CopyId, HeardCommits> batch) {
     BitSet pages = new BitSet();
     batch.forEach((copy, heard) -> pages.set(encode(copy, heard) / SECTORS_PER_PAGE));
     for (int page = pages.nextSetBit(0), end; page >= 0; page = pages.nextSetBit(end)) {
-      end = pages.nextClearBit(page);
+      end = page + 1;
+      for (int next; (next = pages.nextSetBit(end)) >= 0 && next - end <= MOST_PAGES_BRIDGED; ) {
+        end = next + 1;
+      }
       int from = page * SECTORS_PER_PAGE * SECTOR_BYTES;
       int to = Math.min(end * SECTORS_PER_PAGE, nextSector) * SECTOR_BYTES;
       file.write(ByteBuffer.wrap(image).slice(from, to - from), from);

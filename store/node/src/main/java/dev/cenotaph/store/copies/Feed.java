@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends the primary's log to one follower. While the follower keeps up, frames leave from memory:
- * each as it is made, or every 16 ms if another follower is {@link FirstFollower first}. When it
+ * each as it is made, or every 48 ms if another follower is {@link FirstFollower first}. When it
  * does not, or a frame has side files, the feed loop reads from the disk until it has caught up, so
  * a slow follower holds up nothing and costs no memory. Guarded by the {@link Leader}'s lock, which
  * the feed loop does not hold while it reads.
@@ -44,7 +44,7 @@ final class Feed {
 
   private static final int DELIVERY_OVERHEAD_BYTES = 256;
   private static final Duration PAUSE = Duration.ofMillis(10);
-  private static final Duration GATHERING = Duration.ofMillis(16);
+  private static final Duration GATHERING = Duration.ofMillis(48);
 
   /**
    * A copy is rebuilt at this rate plus that of the new writes, unless writes are waiting for it.
