@@ -180,6 +180,7 @@ describes the product as it is.
 - [One round of syncs](one-round-of-syncs.md)
 - [One budget for a node's background I/O](disk-budget.md)
 - [Writing a value once on each node](values-written-once.md)
+- [The disk counts requests, not bytes](requests-to-the-disk.md)
 - [Background threads on idle cores](idle-threads.md)
 - [Where the fixed CPU cost goes](fixed-cpu-cost.md)
 - [A node is one participant](one-participant.md)

@@ -60,11 +60,22 @@ values under 32 bytes (512 for blobs), and a replayed batch from which the gate 
 
 ### A bad block
 
-One block can now take a row from a copy's log, data and backups together. The other two copies have it. The next backup finds the damage, and the alert's advice still works:
-with its data folder moved away, the copy passes over its damaged backups and is rebuilt from another. `BorrowedValuesTest` does that with a whole log and a trimmed one.
+One block can take a row from a copy's log, data and backups together. The other two copies have it. A backup or a failed purge finds the damage, and the copy then mends itself (`Mending`):
 
-Damage to the log alone used to mend itself, and now needs an operator if it hits a live value. The number of blocks whose loss needs one has not changed.
-So the test of a follower that leaves a damaged segment now uses a queue, which borrows nothing. A copy could rebuild itself here too, if only one of a shard did so at a time. That is not built.
+1. If it leads, it gives way to a follower that has found no damage. Followers say so in each answer, so a shard with three damaged copies is not passed round.
+2. It has its log leave the present segment, since a start gives up a log whose last segment is damaged.
+3. It has the primary show a sound backup beyond that, fetches it, and reads all of it. It follows meanwhile.
+4. It swaps in the rows, backs them up, and drops its older backups and the log before them.
+
+The first plan was to rebuild the copy as one with a damaged log is rebuilt. That gives up the log, so the copy counts as a lost disk, and two that did so at once could lose a write.
+It would have needed a turn from the authority. Keeping the log needs none, and `BorrowedValuesTest` mends two copies at once.
+
+For a while the test of a follower with a damaged segment used a queue, which borrows nothing. That hid the regression, and it is back on the key-value store.
+
+### A cut of the log
+
+A start or a new primary can cut the log's last segment. If damage had passed for a torn write, that took bytes which an engine or a backup still needed, and `LendingTest` showed both ways.
+The log now goes on in a copy of the file if another name shares it. Always copying would cost up to 8 MiB for each copy at each start, so a tail of only zeros and a sync mark is cut in place.
 
 ### On a cluster
 
@@ -127,7 +138,7 @@ A page of rows that are younger than the last purge takes a read for each row. O
 |---|---|
 | The block that two syncs share | It costs 4 KiB a sync. Padding each frame to a block would halve that, but turn blocks that are written again into new ones, which are what this disk is slow at. Java's direct I/O aligns to 4 KiB. |
 | Metadata | A log that overwrites zeros still wrote 0.8 blocks a sync. That fits an ext4 with no journal writing the inode for its changed time. Only fewer syncs would help. |
-| Zeros | They save 0.7 blocks a sync, so in bytes they pay only below about 3 KiB a sync, and a log drops them at 8. The difference is about 40 bytes a write at 200,000/s. It buys the quiet logs a sync that is 0.5 ms quicker, so it stays. |
+| Zeros | They save 0.7 blocks a sync, so in bytes they pay only below about 3 KiB a sync. But [the disk counts requests](requests-to-the-disk.md), and there they pay much longer. |
 | A replica's received frames | They keep a replica that has crashed from falling back by 30 s, and a repair may need those rows. They are now the replica's only write of a value. |
 
 ## The roofline, and what stands in the way
@@ -150,14 +161,17 @@ A sync costs 7 to 10 KiB whatever it carries, so what is left is to sync less of
 Over more than an hour, all of this is small beside the purge, which rewrites the whole store each time. The next large gain is a purge whose writes follow the erased rows.
 For the append log that could be zeroing their values where they lie. Backups share those files, so they would have to accept a blank value for a swept row.
 
-## One way to replicate: what is left
+## One way to replicate: what was joined, and what was not
 
-Copies and replicas now share the segment, the loan and the way into the engine. They still have two feeds and two logs. These steps can each land alone:
+Copies and replicas share the segment, the loan and the way into the engine. Seeds, moves, mending and both kinds of repair take in a folder by one call (`FolderTransfer.fetch`).
+An only copy and a replica replay their logs at a start by one (`Replayer.replayAll`).
 
-1. **Give a replica a `WriteLog`.** It is trimmed at each checkpoint and not at each backup, and is purged by `LogPurge`. `LogApplier` then replaces `Redo`, and `FrameRing` goes.
-   The lineage, which a replica already keeps beside its data, becomes the log's. `ReceivedLog.Reader` stays, to take in the folders of earlier releases at the first start.
-2. **Feed it with `Feed` and `LogReceiver`**, as a follower that `CommitRule` never counts and that is sent only committed frames. `LogFeed` and most of `Follower` go.
-   Two rules must stay its own: it stops when it is ahead of its primary, where a follower would be cut back, and `ServedMark` decides whether it serves alone. The old stream must be served for as long as the last release's replicas may connect.
-3. **Make an only copy a set of one.** `CopyRole` then replaces `PrimaryLog`, and the commit marks replace `LogWitness`. Extend `takeover.pml` first, since an only copy must stay out where a follower would be rebuilt.
-   The epochs of an only copy have the number 0 today, so this needs a feature level.
-4. **Fetch a folder in one way**, for `Reseed`, `Salvage`, `Donation` and `GrpcPrimaryLink`. Only then rename the packages.
+Three more steps were planned. Each was worked out against the code, and none was built, because **none lets the source shrink while 0.5.0 must upgrade with no stop**. The stored formats and both streams therefore stay as they are.
+
+| Step | What it would delete | Why it does not |
+|---|---|---|
+| Give a replica a `WriteLog` | `Redo` and `FrameRing`, about 240 lines | Below level 6 the folder must stay one that 0.5.0 opens, and its reader must stay for good. Writing that same folder through `Appender` saves about 70 lines. But a replica would then stop at a failed write that it now repeats, and its purge would rewrite files that it now deletes. |
+| Feed it with `Feed` and `LogReceiver` | `LogFeed` and half of `Follower`, about 400 lines | During an upgrade a replica of either release follows a primary of the other, so both ends of the old stream must stay. A replica also keeps its own rules for being ahead of its primary, and for serving alone. |
+| Make an only copy a set of one | `PrimaryLog`, `LogWitness` and half of `CopyLog`, about 500 lines | Its epochs would need numbers, and so a feature level, with the old way kept below that. `takeover.pml` must first learn that an only copy stays out where a follower would be rebuilt. |
+
+So each takes two releases: one that has both ways, and one that deletes the old. Begin with the last, which deletes most, and only when the second release is certain.

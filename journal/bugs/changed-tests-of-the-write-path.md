@@ -7,18 +7,26 @@ For files that are new in that range, it read the changes that their authors nam
 
 | Test | What was lost | To restore it |
 |---|---|---|
-| `ReseedTest.aFollowerLeavesADamagedSegment…` | It uses a queue, which borrows nothing. It no longer shows that an idle key-value follower gets past a damaged segment and purges by itself. For such damage, `BorrowedValuesTest` expects an alert and deletes the data folder as an operator would. | Add the key-value case, as expected to fail if it does. |
 | `test_local_fence.py` | A set of stores replaced the count of refusals, after a real failure. The set is stricter about who refused, but lets repeats pass. That was the bug `refusals-1`. | Done. It now requires exactly one from each store. |
 | `HostTest`, backlogs | A new erasure has 500 ms, not 10. The backlog's floor is 1,000, not 4,000, and the end has 10 s, not 2. The 300 ms for a burst is gone. Calls now take 50 ms and the burst is larger, which explains some of it. The order is newly checked. | Done: `storesThatAnswerAtOnce…` has the old times and floor. |
-| `PutBackCopiesTest.theMarkThatWentAhead…` (new) | Any outcome but acceptance repeats the write, with no limit, so a wrong refusal passes. The writer's alert may come late, and from another primary. | Repeat only an unknown outcome, a few times. |
-| `MembersTest.norWhenBothDo` | From the loss of two disks on, no hashes are compared, even within one history. Rival histories must differ, so the old check was wrong here. Positions and "no read is served" are still checked, and no other test is affected. | Compare hashes within each history. |
-| `RocksRateLimiterTest`, deleted with its class | `RocksBudgetTest` checks that bytes are counted and runs are owed. It does not check the limiter's rate, or that a flush keeps up with the writes. | Assert the rate under a cut and under a debt. |
 | `SyncsTest` (new) | A write may wait 150 ms, not 125, since two syncs overlap and not four. The test of a failure no longer ends a third sync after the failed one. | The limit follows the design. |
 | `DiskBudgetTest` (new cases) | Recovery has 70 s, not 65, since the rate now rises more slowly. The floor of 28 MiB/s was never committed, and `journal/disk-budget.md` gives the reason for 4. The old cases are whole in `BulkFilesTest`. | Both follow the design. |
 | `lake.py` | A lock puts the catalog's calls in a line, so SeaweedFS's lost commits no longer show. `docs/iceberg.md` states that limit. Stale commits still conflict. | Use a catalog that commits atomically. |
-| Mutant `follower-applies-uncommitted` | Its `end` now includes frames that are not synced, so it is a coarser fault than its comment says. | Mutate to `log.commit(synced)`. |
-| Mutant `split-keeps-unused-fences`, deleted | Its test moved to `NodeFencesTest`, but no mutant guards the rule. | Mutate `copy.wasOpened()` in `NodeFences`. |
-| `Trial` | It ignores `timers`, `log-N-N` and any cached pool's waiting thread. A leftover timer could fail a later check, which would count as a caught mutant. | Require that no timer is pending. |
+
+## Restored since
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `ReseedTest.aFollowerLeavesADamagedSegment…` | It used a queue, and so hid that a key-value copy needed an operator. | It has both kinds. It failed, and a copy now [mends itself](../values-written-once.md#a-bad-block). It waits for that before the second purge. |
+| `PutBackCopiesTest.theMarkThatWentAhead…` | Any outcome but acceptance repeated the write, with no limit. | It has its first text again, with no repeat. |
+| `MembersTest.norWhenBothDo` | No hashes were compared once rivals were allowed. | Members that applied the same commands must have the same hashes, in every simulation. |
+| `RocksBudgetTest` | Nothing checked the limiter's rate. | It is checked when calm, under a cut, and with a flush behind. |
+| Mutant `follower-applies-uncommitted` | It was a coarser fault than it said. | It commits just what is synced, and is caught. |
+| Mutant `split-keeps-unused-fences` | It was deleted. | It guards `NodeFences`, and is caught. |
+| `Trial` | A leftover timer could fail a later check. | It stops each check's timers. It still ignores the logs' shared threads, as it does the network's. |
+
+Mending changed two other tests. `ReseedTest.andDoesSoAgain…` damages the copy a second time, since the first damage no longer lasts.
+`BorrowedValuesTest.aBadBlock…` holds up the primary's backups while it reads the alert, and has each case with and without an operator.
 
 ## As strict, or stricter
 

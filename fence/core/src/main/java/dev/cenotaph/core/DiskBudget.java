@@ -53,7 +53,7 @@ public final class DiskBudget {
   private long windowBytes;
   private long totalBytes;
 
-  DiskBudget(LongSupplier clock, LongConsumer sleeper) {
+  public DiskBudget(LongSupplier clock, LongConsumer sleeper) {
     this.clock = clock;
     this.sleeper = sleeper;
     filledAtNanos = clock.getAsLong();

@@ -67,11 +67,17 @@ final class RocksBudget extends AbstractEventListener {
 
   private static void tick(long settledBytes) {
     long bytes = LIMITER.getTotalBytesThrough();
-    long bytesPerS = DiskBudget.node().settle(bytes - settledBytes);
-    LIMITER.setBytesPerSecond(bytesPerS);
+    long bytesPerS = settle(DiskBudget.node(), LIMITER, bytes - settledBytes);
     boolean busy = bytes > settledBytes;
     OPEN.forEach(database -> database.adjust(bytesPerS, busy));
     TIMER.schedule(busy ? BUSY_TICK : IDLE_TICK, () -> tick(bytes));
+  }
+
+  /** Takes what a limiter has let through from the budget, and gives it the rate from now on. */
+  static long settle(DiskBudget budget, RateLimiter limiter, long writtenBytes) {
+    long bytesPerS = budget.settle(writtenBytes);
+    limiter.setBytesPerSecond(bytesPerS);
+    return bytesPerS;
   }
 
   /** Sets the tables whose backlog it owes. Pass none before they are closed. */

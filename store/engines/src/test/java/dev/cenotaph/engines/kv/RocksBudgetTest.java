@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
 class RocksBudgetTest {
@@ -41,6 +44,44 @@ class RocksBudgetTest {
 
       tuning.pace.follow(List.of());
       assertThat(tuning.pace.owed()).isZero();
+    }
+  }
+
+  @Test
+  void slowSyncsCutTheLimiterUnlessAFlushFallsBehindTheWrites(@TempDir Path data) throws Exception {
+    RocksDB.loadLibrary();
+    var nanos = new AtomicLong();
+    var budget = new DiskBudget(nanos::get, nanos::addAndGet);
+    budget.enforce();
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (Tuning tuning = new Tuning();
+        RateLimiter limiter = new RateLimiter(1 << 20);
+        FlushOptions noWait = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
+        RocksDB db = RocksDB.open(tuning.database, data.toString(), unmerged(tuning), handles);
+        var unused = budget.owe(tuning.pace::owed)) {
+      LongUnaryOperator mibPerSAfterSyncsOfMs =
+          ms -> {
+            for (int window = 0; window < 5; window++) {
+              nanos.addAndGet(100_000_000);
+              budget.synced(0, ms * 1_000_000);
+            }
+            RocksBudget.settle(budget, limiter, 0);
+            return limiter.getBytesPerSecond() >> 20;
+          };
+      assertThat(mibPerSAfterSyncsOfMs.applyAsLong(1)).isEqualTo(32);
+      assertThat(mibPerSAfterSyncsOfMs.applyAsLong(20)).isEqualTo(1);
+
+      db.pauseBackgroundWork();
+      for (int memtable = 0; memtable < 2; memtable++) {
+        db.put(tuning.write, new byte[16], new byte[100]);
+        db.flush(noWait);
+      }
+      tuning.pace.follow(List.of(new Table(db, handles.get(0), Rocks.Layout.STAGED, tuning)));
+      long whileBehind = mibPerSAfterSyncsOfMs.applyAsLong(20);
+      tuning.pace.follow(List.of());
+      db.continueBackgroundWork();
+
+      assertThat(whileBehind).isEqualTo(1024);
     }
   }
 
