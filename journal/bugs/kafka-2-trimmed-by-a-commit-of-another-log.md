@@ -12,4 +12,4 @@ The Java and Python libraries dropped the epoch from the offsets that they made,
 
 `KafkaFaultsTest.aCommitFromBeforeAnUncleanElectionTrimsNoRecordOfTheNewLeader` and `KafkaOperationsTest.aCommitThatWasPastTheEndStillTrimsNothingOnceTheLogHasGrownPastIt` each lost two records without that.
 
-One case is left. A commit has no epoch, and the log has grown past it again before the present hub has looked. Then nothing tells it from a sound one, and a consumer that starts from it passes over the same records.
+That left [a commit with no epoch, which the log has grown past before the hub looks](kafka-5-trimmed-by-a-commit-with-no-epoch.md).

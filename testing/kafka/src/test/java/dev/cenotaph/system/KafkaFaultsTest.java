@@ -7,12 +7,17 @@ import static dev.cenotaph.system.KafkaStage.job;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.Outcome;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Brokers that fail, lag, tell the wrong time or go back. */
@@ -112,11 +117,72 @@ class KafkaFaultsTest extends KafkaFixture {
     stage.brokers.start(0);
 
     stage.send("forked", 1, "new-1", "new-2", "new-3");
-    stage.commit("slow", "forked", 4);
+    stage.work("slow", "forked");
     stage.command(0, "store", "resume", "forked");
     soon().until(() -> !stage.raw("forked").contains("shared"));
     assertThat(stage.work("forked")).containsExactly("new-1", "new-2", "new-3");
     soon().until(() -> stage.raw("forked").isEmpty());
+  }
+
+  /** Only the first topic allows the election. The hub sees only the second lose its end. */
+  @Test
+  void norDoesOneThatNamesNoEpoch() throws Exception {
+    List<String> topics = List.of("allowed", "forced", "unseen");
+    for (String topic : topics) {
+      String unclean = Boolean.toString(topic.equals("allowed"));
+      var settings =
+          Map.of(
+              LIMIT, "5000", "min.insync.replicas", "1", "unclean.leader.election.enable", unclean);
+      stage.createTopic(new NewTopic(topic, Map.of(0, List.of(0, 1))).configs(settings), 1);
+    }
+    stage.add(0, "forced", "fenced", GROUP);
+    stage.brokers.stop(1);
+    try (var producer = stage.producer(Map.of())) {
+      for (String topic : topics) {
+        producer.send(new ProducerRecord<>(topic, "lost")).get();
+      }
+    }
+    String erasure = cluster.erase("anyone");
+    stage.awaitPending(erasure, "forced", "last_error", "not sent through the gate");
+    stage.brokers.stop(0);
+    stage.brokers.start(1);
+    for (String topic : topics) {
+      var first = Set.of(new TopicPartition(topic, 0));
+      soon()
+          .ignoreExceptions()
+          .until(
+              () -> {
+                stage.brokers.admin.electLeaders(ElectionType.UNCLEAN, first).partitions().get();
+                return stage.leaderOf(topic) == 1;
+              });
+    }
+    stage.brokers.start(0);
+    stage.add(0, "allowed", "fenced", GROUP);
+    stage.add(0, "unseen", "fenced", GROUP);
+
+    for (String topic : topics) {
+      stage.send(topic, 1, "new-1", "new-2");
+      stage.commit(GROUP, topic, 1);
+    }
+    String later = cluster.erase("anyone-else");
+    assertThat(List.of(leftOnceJudged("allowed", later), leftOnceJudged("forced", later)))
+        .containsOnly(List.of("new-1", "new-2"));
+    List<String> unseen = leftOnceJudged("unseen", later);
+    KnownBug.expectedToFail("kafka-5", () -> assertThat(unseen).contains("new-1"));
+
+    stage.work("allowed");
+    soon().until(() -> stage.raw("allowed").isEmpty());
+  }
+
+  /** Waits until the hub has either trimmed by the commit, or said why it does not. */
+  private List<String> leftOnceJudged(String topic, String erasure) throws Exception {
+    String waitingFor = "/stores/" + topic + "/waiting_for";
+    soon()
+        .until(
+            () ->
+                cluster.erasure(erasure).at(waitingFor).asText().contains("no leader epoch")
+                    || !stage.raw(topic).contains("new-1"));
+    return stage.raw(topic);
   }
 
   @Test

@@ -203,10 +203,14 @@ final class KafkaStage implements AutoCloseable {
 
   /** Has the group work through all that the topic now holds, and gives what it was shown. */
   List<String> work(String topic) throws Exception {
+    return work(GROUP, topic);
+  }
+
+  List<String> work(String group, String topic) throws Exception {
     Map<TopicPartition, Long> ends = offsets(topic, OffsetSpec.latest());
     KafkaGate gate = gate(topic);
     List<String> values = new ArrayList<>();
-    try (var consumer = consumer(Map.of("group.id", GROUP))) {
+    try (var consumer = consumer(Map.of("group.id", group))) {
       consumer.assign(ends.keySet());
       while (ends.keySet().stream().anyMatch(one -> consumer.position(one) < ends.get(one))) {
         gate.poll(consumer, POLL).forEach(job -> values.add(job.record().value()));

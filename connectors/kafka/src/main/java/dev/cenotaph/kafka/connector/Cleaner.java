@@ -41,6 +41,7 @@ final class Cleaner {
   private final KafkaSettings settings;
   private final Job job;
   private final Prober prober;
+  private final Cuts cuts;
   private final Admin admin;
   private final Consumer<ByteBuffer, ByteBuffer> headers;
   private final Edges edges;
@@ -57,16 +58,18 @@ final class Cleaner {
       KafkaSettings settings,
       Job job,
       Prober prober,
+      Cuts cuts,
       Admin admin,
       Consumer<ByteBuffer, ByteBuffer> headers,
       Edges edges) {
     this.settings = settings;
     this.job = job;
     this.prober = prober;
+    this.cuts = cuts;
     this.admin = admin;
     this.headers = headers;
     this.edges = edges;
-    trimmer = new Trimmer(settings, admin);
+    trimmer = new Trimmer(settings, admin, cuts);
   }
 
   void run() throws StoreFailure, InterruptedException {
@@ -93,6 +96,7 @@ final class Cleaner {
     if (!readThrough(ends)) {
       return;
     }
+    ends.forEach((partition, end) -> cuts.compare(partition, logOf(partition), end));
     if (closed.isPresent()) {
       lookAtOldest(closed.get());
       lookAtEmpty(closed.get(), ends);
@@ -279,7 +283,7 @@ final class Cleaner {
     roundsSeen = rounds;
     trimmedAt = System.nanoTime();
     try {
-      trimmer.trim(logs, Maps.toMap(logs.keySet(), headers::position));
+      trimmer.trim(topics, logs, Maps.toMap(logs.keySet(), headers::position));
       cannotTrim = "";
     } catch (StoreFailure e) {
       cannotTrim = ", but " + e.getMessage();

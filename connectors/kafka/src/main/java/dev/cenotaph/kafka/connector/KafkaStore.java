@@ -29,6 +29,7 @@ final class KafkaStore implements BackgroundStore {
   private final StoreLevel level;
   private final Clients clients;
   private final Prober prober;
+  private final Cuts cuts = new Cuts();
 
   KafkaStore(KafkaSettings settings, StoreLevel level) {
     this.settings = settings;
@@ -93,7 +94,7 @@ final class KafkaStore implements BackgroundStore {
     try (Admin admin = clients.admin();
         var headers = clients.reader(Cleaner.BYTES_PER_FETCH);
         var edges = clients.reader(Edges.BYTES_PER_FETCH)) {
-      new Cleaner(settings, job, prober, admin, headers, new Edges(edges)).run();
+      new Cleaner(settings, job, prober, cuts, admin, headers, new Edges(edges)).run();
     } catch (KafkaException e) {
       throw Clients.failure("read the topics", e);
     }

@@ -101,6 +101,13 @@ final class PartitionLog {
         .orElse(commit.offset());
   }
 
+  /** What a consumer would commit that had read as far as the hub. */
+  Optional<OffsetAndMetadata> afterLastRecord() {
+    return lastRecord == NONE
+        ? Optional.empty()
+        : Optional.of(new OffsetAndMetadata(lastRecord + 1, Optional.of(lastEpoch), ""));
+  }
+
   long first() {
     return first;
   }

@@ -34,8 +34,11 @@ record Topics(Map<TopicPartition, Partition> partitions, List<Fault> faults) {
   private static final long SHORTEST_LIMIT_MS = Duration.ofSeconds(3).toMillis();
   private static final long LONGEST_LIMIT_MS = Duration.ofHours(1).toMillis();
 
-  /** {@code leader} is a broker's id, or -1 if there is none. */
-  record Partition(Uuid topicId, int leader, long limitMs) {}
+  /**
+   * @param leader a broker's id, or -1 if there is none
+   * @param mayBeCut whether Kafka may by itself elect a leader that lacks the log's end
+   */
+  record Partition(Uuid topicId, int leader, long limitMs, boolean mayBeCut) {}
 
   static Topics describe(Admin admin, List<String> names)
       throws StoreFailure, InterruptedException {
@@ -52,7 +55,11 @@ record Topics(Map<TopicPartition, Partition> partitions, List<Fault> faults) {
           Node leader = info.leader();
           partitions.put(
               new TopicPartition(name, info.partition()),
-              new Partition(topic.topicId(), leader == null ? -1 : leader.id(), limitOf(config)));
+              new Partition(
+                  topic.topicId(),
+                  leader == null ? -1 : leader.id(),
+                  limitOf(config),
+                  value(config, "unclean.leader.election.enable").equals("true")));
         }
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {

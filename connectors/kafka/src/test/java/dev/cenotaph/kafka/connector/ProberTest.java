@@ -26,8 +26,9 @@ class ProberTest {
   private static Topics ledBy(int first, int second) {
     return new Topics(
         Map.of(
-            new TopicPartition("jobs", 0), new Topics.Partition(Uuid.ONE_UUID, first, LIMIT),
-            new TopicPartition("jobs", 1), new Topics.Partition(Uuid.ONE_UUID, second, LIMIT)),
+            new TopicPartition("jobs", 0), new Topics.Partition(Uuid.ONE_UUID, first, LIMIT, false),
+            new TopicPartition("jobs", 1),
+                new Topics.Partition(Uuid.ONE_UUID, second, LIMIT, false)),
         List.of());
   }
 
