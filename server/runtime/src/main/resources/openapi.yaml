@@ -2955,8 +2955,8 @@ components:
         reason: {type: string}
     MonthlyReport:
       type: object
-      description: The six outcomes, from answered_in_time to cancelled, add up to received
-      required: [type, format, cluster, month, issued_at, received, answered_in_time, late, open, held, waiting, cancelled, retained, lapsed, authority_recovered, rows_sha256, algorithm, key_id, signature]
+      description: The seven outcomes, from answered_in_time to undated, add up to received
+      required: [type, format, cluster, month, issued_at, received, answered_in_time, late, open, held, waiting, cancelled, undated, retained, lapsed, authority_recovered, rows_sha256, algorithm, key_id, signature]
       properties:
         type: {const: cenotaph.report}
         format: {const: 1}
@@ -2970,6 +2970,7 @@ components:
         held: {type: integer}
         waiting: {type: integer}
         cancelled: {type: integer}
+        undated: {type: integer, description: A recovery has lost their due dates}
         retained: {type: integer}
         lapsed: {type: integer}
         authority_recovered: {type: boolean}

@@ -23,6 +23,7 @@ export function reportPage({ query }) {
           Held: number(report.held),
           Waiting: number(report.waiting),
           Cancelled: number(report.cancelled),
+          "Due date lost": number(report.undated),
           "With kept rows": number(report.retained),
           "With a lapse": number(report.lapsed),
         }),

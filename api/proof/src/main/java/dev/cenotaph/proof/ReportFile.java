@@ -80,7 +80,7 @@ public final class ReportFile {
   /** The signed totals in words. It follows "a" or "the". */
   public static String summary(JsonNode report) {
     return ("report for %s, issued at %s.\n%s received: %s answered in time, %s late, %s open,"
-            + " %s held, %s waiting and %s cancelled.\nRows are kept for %s, and had come back for %s.%s")
+            + " %s held, %s waiting, %s cancelled and %s undated.\nRows are kept for %s, and had come back for %s.%s")
         .formatted(
             report.path("month").asText(),
             report.path("issued_at").asText(),
@@ -91,6 +91,7 @@ public final class ReportFile {
             report.path("held"),
             report.path("waiting"),
             report.path("cancelled"),
+            report.path("undated"),
             report.path("retained"),
             report.path("lapsed"),
             report.path("authority_recovered").asBoolean()

@@ -66,6 +66,14 @@ class AuthorityBackupTest extends RecoveryFixture {
     has(event, "state_from", "backup");
     has(event, "fences_recovered", "3");
     assertThat(event.get("gap").asText()).contains("any event that no surviving disk");
+
+    // Nothing says when bo and cy asked, so nothing shows that they were answered in time.
+    String report = "/v1/reports/" + event.get("at").asText().substring(0, 7);
+    assertThat(cluster.look(report + "?format=csv").expect(200).body().lines())
+        .filteredOn(row -> row.contains("\"bo\"") || row.contains("\"cy\""))
+        .hasSize(2)
+        .allMatch(row -> row.contains("\"undated\""));
+    assertThat(cluster.look(report).text("undated")).isEqualTo("2");
   }
 
   @Test

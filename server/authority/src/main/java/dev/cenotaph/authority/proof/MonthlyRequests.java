@@ -33,7 +33,9 @@ final class MonthlyRequests {
     OPEN,
     HELD,
     WAITING,
-    CANCELLED
+    CANCELLED,
+    /** A recovery has lost its due date, and nobody has set one. */
+    UNDATED
   }
 
   /** A time of 0 is unknown, or has not come. */
@@ -116,17 +118,18 @@ final class MonthlyRequests {
     Catalog.Outline outline = catalog.outline(entry);
     Erasure erasure = outline.erasure();
     long answeredAtMs = erasure.getFirstAnsweredAtMs();
-    boolean late =
-        (answeredAtMs == 0 ? nowMs : answeredAtMs) > RequestTerms.dueAtMs(entry.intent());
+    long dueAtMs = RequestTerms.knownDueAtMs(entry.intent());
+    boolean late = (answeredAtMs == 0 ? nowMs : answeredAtMs) > dueAtMs;
     Outcome inTime = answeredAtMs == 0 ? Outcome.OPEN : Outcome.ANSWERED_IN_TIME;
+    Outcome dated = late ? Outcome.LATE : inTime;
     return new Line(
         catalog.ids().textAt(entry.id()),
         entry.subject(),
         entry.intent().getTicket(),
         erasure.getRequestedAtMs(),
-        RequestTerms.knownDueAtMs(entry.intent()),
+        dueAtMs,
         answeredAtMs,
-        late ? Outcome.LATE : inTime,
+        dueAtMs == 0 ? Outcome.UNDATED : dated,
         ErasureView.stateOf(erasure),
         erasure.getRetainedList().stream().mapToLong(rows -> rows.getKept().getRows()).sum(),
         outline.lapses());
