@@ -200,7 +200,7 @@ final class Purging {
    * its own part of the time that its purge may rest.
    */
   private Duration stagger() {
-    double restsNanos = Math.min(workNanos * (1 / share() - 1), LONGEST_STAGGER_NANOS);
+    double restsNanos = Math.min(workNanos * (1 / share() - 1), (double) LONGEST_STAGGER_NANOS);
     int place =
         Hashing.murmur3_32_fixed()
             .hashUnencodedChars(context.identity().node() + context.identity().shard())
