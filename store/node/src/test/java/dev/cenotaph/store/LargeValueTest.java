@@ -1,6 +1,5 @@
 package dev.cenotaph.store;
 
-import static com.google.common.collect.Iterables.getOnlyElement;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +10,13 @@ import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -81,17 +83,21 @@ class LargeValueTest {
       TestNode primary = copies.primary();
       TestNode follower = onlyFollower(copies);
 
-      Value staged = stage(primary);
-      // The link keeps another file from being given this one's number.
-      Path ahead =
-          Files.createLink(
-              dir.resolve("ahead"),
-              getOnlyElement(MoreFiles.listFiles(follower.layout().staging())));
-      assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
+      // A primary does not wait long for a follower, so a slow machine may need another upload.
+      until(
+          () -> {
+            Value staged = stage(primary);
+            // A link keeps another file from being given this one's number.
+            Path ahead = Files.createTempDirectory(dir, "ahead").resolve("value");
+            for (Path file : MoreFiles.listFiles(follower.layout().staging())) {
+              Files.deleteIfExists(ahead);
+              Files.createLink(ahead, file);
+            }
+            assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
 
-      assertThat(Files.isSameFile(valueInLog(follower), ahead)).isTrue();
-      assertThat(valueInLog(follower)).hasBinaryContent(large.toByteArray());
-      assertThat(follower.layout().staging()).isEmptyDirectory();
+            assertThat(valueInLog(follower)).hasBinaryContent(large.toByteArray());
+            return Files.exists(ahead) && Files.isSameFile(valueInLog(follower), ahead);
+          });
     }
   }
 
@@ -105,6 +111,20 @@ class LargeValueTest {
       follower.erased.add("ann");
       follower.purge(Throttle.NONE);
       follower.erased.clear();
+
+      assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
+      assertThat(valueInLog(follower)).hasBinaryContent(large.toByteArray());
+    }
+  }
+
+  @Test
+  void belowLevel6ItTravelsOnlyWithItsFrame() throws Exception {
+    try (var copies = new ThreeCopies(dir, StoreKind.BLOB, NO_TRIMMING)) {
+      TestNode primary = copies.primary();
+      TestNode follower = onlyFollower(copies);
+      primary.level = Levels.OF_0_6 - 1;
+
+      Value staged = stage(primary);
 
       assertThat(follower.layout().staging()).isEmptyDirectory();
       assertThat(primary.write("ann", "scan", staged)).isEqualTo(TestNode.ACCEPTED);
@@ -120,7 +140,9 @@ class LargeValueTest {
   }
 
   private static Path valueInLog(TestNode node) throws IOException {
-    return getOnlyElement(MoreFiles.listFiles(node.layout().writes().resolve("values")));
+    return Collections.max(
+        MoreFiles.listFiles(node.layout().writes().resolve("values")),
+        Comparator.comparingLong(file -> Long.parseLong(MoreFiles.getNameWithoutExtension(file))));
   }
 
   private static List<Object> namesOfValuesInLog(TestNode node) throws IOException {

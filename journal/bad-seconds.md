@@ -1,0 +1,87 @@
+# The bad seconds of three copies
+
+## The problem
+
+The gate allows 1% of a store's writes to take over 25 ms. That is 0.6 s of a run of 60, so a few bad moments decide it. The first measured seconds, and the one in which the large subject is erased,
+were two to ten times worse than the rest, even with folders in memory. We had blamed cold code, and had not traced it.
+
+## Method
+
+A [throw-away patch](alternatives/slow-spells.patch) counts the slow writes of each shard for every 50 ms. Beside them it sets every JVM's pauses and class loads, the compilers' CPU, and how long each network thread ran and waited for a core.
+The runs are `main.json` with three copies at 200,000 writes/s, in memory, on a quiet 32-vCPU machine. **There is one run of each setting**, so they choose what to build and prove no small gain.
+
+Profiles and counts come from smaller clusters on 8 cores of a busy machine. There, equal stores in one run had different options, which makes their CPU comparable.
+
+## Where the slow writes were
+
+In a whole run of 50 s, 1.14% of the writes were slow, and the worst store's p99 was 26.5 ms.
+
+| When | Share of the slow writes | What happened |
+|---|--:|---|
+| The first 300 ms | 23% | The first erasure, and the bench's first export and counts. Each queue and workers' store loaded about 40 classes. |
+| 350 ms, from 0.8 s | 17% | The first erasure that met writes in flight. Followers refused replayed records for the first time. |
+| The large subject's first 450 ms | 20% | Every copy began to sweep. The servers took 25 cores in place of 20. |
+| One pause of the generator | 5% | 19 ms |
+| Thirty short spells, and the rest | 35% | Not taken apart. The stores paused 590 times, for 4 ms at the median and 21 at most. |
+
+**No node stalled by itself. All of them woke at once.** In the first three rows the busiest network threads of the generator, the authority and the stores each waited for a core for 30 to 45% of the time, against 6 to 13% just before.
+In the profiles, no loop spent over 16 ms of any tenth of a second on loading, linking and interpreting. But a first erasure costs each of 37 JVMs about 80 ms over several threads, and half of that is compiling.
+So the cure is to let the loops go first, which is [the warden's](idle-threads.md) job.
+
+## The compilers' options change little
+
+They took 4.2 cores in the first ten measured seconds, and 1.5 in the last. These runs had a shorter set-up, so their code was colder:
+
+| Options | p50, p99 in ms | CPU-s a million | The host took, cores |
+|---|---|--:|--:|
+| As they are, with no warden | 10.9, 45 | 93 | 0.4 |
+| Java's own thresholds | 10.9, 43 | 97 | Under 0.5 |
+| The quick compiler alone | 16.5, 84 | 103 | 1.1 |
+
+With the quick compiler alone on the authority and the 21 least busy nodes, a whole run had 1.81% of slow writes. The compilers took two cores less, but the authority's network thread was 55% busy in place of 38%.
+
+These are thousandths of a core for a key-value node, compilers and the rest together, over the measured minute. Compare only within a column.
+
+| Options | First run | Second run |
+|---|--:|--:|
+| As they are | 180 | 325 |
+| Java's own thresholds | 188 | |
+| Those, with Java's own inlining | 211 | |
+| Everything compiled six times sooner | 209 | |
+| The quick compiler alone, and the same ten times sooner | 184, 170 | |
+| No profiles, and optimised twenty times later | 184 | |
+| Unprofiled code whenever the optimiser is busy | 186 | |
+| The optimising compiler alone | | 335 |
+| The serial collector, whose barriers are smaller | | 319 |
+| Rare branches left out, and the same with the serial collector | | 320, 314 |
+| No loop optimisations | | 321 |
+| More inlining in the quick compiler | | 330 |
+
+What one option saves in compiling, it pays in slower code. A method is compiled when its calls reach a threshold, and methods' rates spread over many powers of ten. So any threshold leaves work for every part of the first minutes.
+
+## What was changed
+
+GC_SECTION
+
+| Also changed | Why |
+|---|---|
+| The generator measures warm-up's writes too, and throws the figures away. It reads the threads' counters 3 s earlier. | That code first ran in the first measured second, and was compiled again when the large subject's window opened. Users gain nothing from this. |
+| A node counts as idle only if it has admitted no write lately. | A search node's sweep held up its engine for 200 ms. It then took itself for idle, counted the whole subject, and swept with no rests. |
+| The gate keys replayed refusals by a pair, and not by a record. | A record's `equals` and `hashCode` are generated at their first call, which was on the loop. |
+
+None of those three was timed by itself.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Load the product's classes when a node starts | About half of the late ones are lambdas, which Java 17 links only when they run. A takeover costs the new primary's loop about 90 ms, and loading and linking are a third of that. |
+| A node rehearses an erasure on scratch data | The bench's set-up has already erased 100,000 subjects. What is new afterwards lies between nodes, or belongs to the bench's own checks. |
+| Compile string concatenation without bootstraps | A node generates about 165 classes of that sort in its life, and at most five of them once erasures begin. |
+| JDK 25's cache of profiles | It holds no compiled code, and the product must run on Java 17. It was not measured. |
+
+## Wrong guesses
+
+- That one cold path blocks one thread for 100 ms.
+- That the large subject sets off checkpoints. Those in its second were timed ones.
+- That a cheaper way to compile was waiting among the options.
