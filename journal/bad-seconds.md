@@ -7,7 +7,7 @@ were two to ten times worse than the rest, even with folders in memory. We had b
 
 ## Method
 
-A [throw-away patch](alternatives/slow-spells.patch) counts the slow writes of each shard for every 50 ms. Beside them it sets every JVM's pauses and class loads, the compilers' CPU, and how long each network thread ran and waited for a core.
+A throw-away build counted the slow writes of each shard for every 50 ms. Beside them it set every JVM's pauses and class loads, the compilers' CPU, and how long each network thread ran and waited for a core.
 The runs are `main.json` with three copies at 200,000 writes/s, in memory, on a quiet 32-vCPU machine. **There is one run of each setting**, so they choose what to build and prove no small gain.
 
 Profiles and counts come from smaller clusters on 8 cores of a busy machine. There, equal stores in one run had different options, which makes their CPU comparable.
@@ -19,7 +19,7 @@ In a whole run of 50 s, 1.14% of the writes were slow, and the worst store's p99
 | When | Share of the slow writes | What happened |
 |---|--:|---|
 | The first 300 ms | 23% | The first erasure, and the bench's first export and counts. Each queue and workers' store loaded about 40 classes. |
-| 350 ms, from 0.8 s | 17% | The first erasure that met writes in flight. Followers refused replayed records for the first time. |
+| 350 ms, from 0.8 s | 17% | Probably the first erasure that met writes in flight. In small clusters, followers then refused replayed records for the first time. |
 | The large subject's first 450 ms | 20% | Every copy began to sweep. The servers took 25 cores in place of 20. |
 | One pause of the generator | 5% | 19 ms |
 | Thirty short spells, and the rest | 35% | Not taken apart. The stores paused 590 times, for 4 ms at the median and 21 at most. |
@@ -61,7 +61,13 @@ What one option saves in compiling, it pays in slower code. A method is compiled
 
 ## What was changed
 
-GC_SECTION
+**Marking's pause was nearly all a search for classes to unload.** On a search node that took 18 to 25 ms of a pause of 19 to 30, and a node has none to unload. The node also began a marking every 2 or 3 s.
+Our options keep a heap half full, and G1 marks from 45% until it has seen three mixed collections. Now a marking begins at 60%, and on Java 17 it unloads nothing, except in a hub.
+The sweeper of compiled code ran every second or two for 10 to 26 ms, and now waits for forty times as much to sweep.
+
+**A young generation of 448 MiB was tried with those options, and rejected.** The stores paused 228 times in place of 590, but for up to 55 ms, and 2.54% of the writes were slow.
+That was another machine, where an append log's pause spent 12 ms in the kernel in place of 1. We take that for first touches of pages, of which a larger heap has more.
+The least busy nodes also collected so seldom that each pause took 30 to 50 ms.
 
 | Also changed | Why |
 |---|---|
