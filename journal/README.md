@@ -181,6 +181,8 @@ describes the product as it is.
 - [One budget for a node's background I/O](disk-budget.md)
 - [Writing a value once on each node](values-written-once.md)
 - [The disk counts requests, not bytes](requests-to-the-disk.md)
+- [The bad seconds of three copies](bad-seconds.md)
+- [A large value goes to the followers ahead of its frame](uploads-ahead.md)
 - [Background threads on idle cores](idle-threads.md)
 - [Where the fixed CPU cost goes](fixed-cpu-cost.md)
 - [A node is one participant](one-participant.md)

@@ -115,4 +115,4 @@ After four unanswered batches a client waits up to eight beats, to spare a node 
 - **The floor.** With no disk and eleven idle cores, the p50 is 11 ms and a quiet second's p99 is 20 to 25. The beat alone is 4 ms of the first and 8 of the second, and a shorter one doubles the clients' messages.
   The patch has switches for the beat, the wait for a burst and the gap between barriers. Their one trial lost up to 15 cores to its host, and ranks nothing.
 - **Short of cores, the two barriers are two thirds of a write.** In that trial the typical batch spent 22 ms on the first and 16 on the mark, of 51 in the node. One barrier for all of a node's shards would cut the members' messages.
-- **The second in which a huge subject is erased** has about twice the usual p99, even with no disk. It has not been traced.
+- **The second in which a huge subject is erased** has about twice the usual p99, even with no disk. It was [traced later](bad-seconds.md).
