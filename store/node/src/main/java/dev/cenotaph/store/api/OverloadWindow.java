@@ -27,6 +27,8 @@ final class OverloadWindow {
   private static final double STEP_UP = 1.5;
   private static final double STEP_DOWN = 2;
 
+  private static final double CALM_RISE = 1.3;
+
   private long turnBeganAt;
 
   /** A change of the window shows only once the writes that it lets in are answered. */
@@ -38,8 +40,10 @@ final class OverloadWindow {
   private boolean wide = true;
   private double wideBytesPerS;
 
-  /** A slow shard starts from the shorter of its last two waits, as the later may be a queue. */
-  private double earlierCalmWaitS;
+  /**
+   * Where an overload starts from. It rises slowly, since the last waits may be its first queue.
+   */
+  private double calmWaitS;
 
   OverloadWindow(long nowNanos) {
     turnBeganAt = nowNanos;
@@ -68,9 +72,9 @@ final class OverloadWindow {
     if (overloaded) {
       endTurn(bytesPerS);
     } else {
-      double calmWaitS = inFlightBytes / bytesPerS;
-      narrowTo(bytesPerS * Math.min(calmWaitS, earlierCalmWaitS), bytesPerS);
-      earlierCalmWaitS = calmWaitS;
+      calmWaitS =
+          Math.min(inFlightBytes / bytesPerS, Math.max(NARROW_WAIT_S, CALM_RISE * calmWaitS));
+      narrowTo(bytesPerS * calmWaitS, bytesPerS);
       settlingS = 0;
       wide = true;
     }
@@ -98,6 +102,6 @@ final class OverloadWindow {
   }
 
   private double turnS() {
-    return Math.max(SHORTEST_TURN_S, 2 * settlingS);
+    return Math.max(SHORTEST_TURN_S, settlingS);
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -73,11 +74,23 @@ class OverloadWindowTest {
   @Test
   void aShardThatWasSlowBeforeIsBusyFromTheStart() {
     commitMs = 1500;
-    run(5000, CAPACITY, false);
+    run(10_000, CAPACITY, false);
     forget();
     run(3000, CAPACITY, true);
 
     assertThat(accepted).isGreaterThanOrEqualTo(3000);
+  }
+
+  @Test
+  void theQueueWithWhichAnOverloadBeginsDoesNotCountAsSlowness() {
+    run(3000, CAPACITY, false);
+    sentAtMs.addAll(Collections.nCopies(2000 * CAPACITY, nowMs));
+    run(1000, CAPACITY, false);
+    run(1500, CAPACITY, true);
+    forget();
+    run(1000, CAPACITY, true);
+
+    assertThat(waitedMs / accepted).isLessThan(250);
   }
 
   /** Returns how many batches the shard could have taken. */
