@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.access.api.TokensService;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.archive.ArchiveDebut;
@@ -22,6 +23,7 @@ import dev.cenotaph.authority.health.HealthMonitor;
 import dev.cenotaph.authority.health.HealthRoutes;
 import dev.cenotaph.authority.members.api.ClusterRoute;
 import dev.cenotaph.authority.members.api.MemberRoutes;
+import dev.cenotaph.authority.placement.ShardLull;
 import dev.cenotaph.authority.placement.api.MoveRoutes;
 import dev.cenotaph.authority.placement.api.MovesService;
 import dev.cenotaph.authority.placement.api.Rounds;
@@ -69,6 +71,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Wires one authority node to its disk, threads and ports. */
@@ -226,8 +229,14 @@ public final class AuthorityServer implements AutoCloseable {
     new Rounds(own(new ThreadLoop("caretaker")), authority.controls(), config, health::down)
         .start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
-    // Parts close in reverse, so this comes while the node still answers.
+    // Parts close in reverse, so these come while the node still answers.
     parts.add(replication::handOver);
+    LongSupplier shardChanges =
+        () ->
+            replication.fence().leads()
+                ? fences.read(view -> ShardLull.changesOf(view.shards())).orElse(0L)
+                : 0;
+    parts.add(() -> ShardLull.await(shardChanges, Uninterruptibles::sleepUninterruptibly));
   }
 
   private static Map<String, CompletableFuture<Sightings>> sightings(
