@@ -177,7 +177,7 @@ public final class Bench {
   private static Map<String, List<List<String>>> places(ClusterFile cluster, Operator operator)
       throws IOException {
     checkArgument(
-        !operator.anyMovesOrSplits(), "Wait until the cluster's moves and splits have ended");
+        operator.reshapes().isEmpty(), "Wait until the cluster's moves and splits have ended");
     Map<String, List<List<String>>> places = new TreeMap<>();
     for (StoreSpec store : cluster.stores()) {
       List<List<String>> shards = new ArrayList<>();

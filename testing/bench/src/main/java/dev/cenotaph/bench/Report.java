@@ -104,6 +104,9 @@ final class Report {
   }
 
   void addRecoveries(Run run, List<Recovery> recoveries) {
+    put(
+        "fault_began_s",
+        recoveries.stream().map(r -> time(run.clock.elapsedUs(r.startUs()), S)).toList());
     put("recovery_s", recoveries.stream().map(r -> time(r.tookUs(), S)).toList());
     put(
         "recovery_write_p99_ms",

@@ -25,6 +25,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -241,9 +242,15 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     @Override
-    public boolean anyMovesOrSplits() throws IOException {
-      return !http.get("/v1/moves").path("items").isEmpty()
-          || !http.get("/v1/splits").path("items").isEmpty();
+    public Map<String, String> reshapes() throws IOException {
+      Map<String, String> states = new HashMap<>();
+      for (JsonNode move : http.get("/v1/moves").path("items")) {
+        states.put(move.path("store").asText(), "moving");
+      }
+      for (JsonNode split : http.get("/v1/splits").path("items")) {
+        states.put(split.path("store").asText(), split.path("state").asText());
+      }
+      return states;
     }
 
     @Override

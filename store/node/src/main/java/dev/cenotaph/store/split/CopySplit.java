@@ -5,6 +5,7 @@ import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
 import static dev.cenotaph.protocol.v1.SplitPhase.PREPARING;
 import static java.util.function.Predicate.not;
 
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.Condition;
@@ -165,8 +166,11 @@ public final class CopySplit implements AutoCloseable {
         throw new RowDamage.Refusal(damage);
       }
       births.prepare(nextChild);
-      // The child's snapshot will have only the later writes to flush.
-      store.checkpoint();
+      // The child's snapshot will have only the later writes to flush, and its writes wait for
+      // that.
+      try (var unused = DiskBudget.node().hurry()) {
+        store.checkpoint();
+      }
     } else {
       births.abandon(nextChild);
     }

@@ -21,21 +21,25 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Carries out a workload's faults on a cluster on this machine, each on a thread of its own. */
 public final class Faults {
   private static final Duration LONGEST_RETURN = Duration.ofMinutes(10);
   private static final Duration LONGEST_RESHAPE = Duration.ofMinutes(30);
+  private static final String CLEANING = "cleaning";
   private static final long ALIVE_POLL_MS = 500;
   private static final long MOVE_POLL_MS = 100;
   private static final long STALL_AFTER_END_US = 10 * US_PER_S;
@@ -46,7 +50,8 @@ public final class Faults {
   private final Rollbacks rollbacks;
   private final ShardWatch shards;
   private final Targets targets;
-  private final Lock restartTurn = new ReentrantLock(true);
+  private final ReentrantLock restartTurn = new ReentrantLock(true);
+  private final Map<Integer, Lock> reshapeTurns = new ConcurrentHashMap<>();
   private final Multiset<String> splits = ConcurrentHashMultiset.create();
   private final Consumer<String> say;
   private final List<NodeControl> controls;
@@ -56,13 +61,16 @@ public final class Faults {
   /**
    * How one fault ended.
    *
+   * @param startUs when it began, which is later than planned if it had to wait its turn
    * @param endUs when it was undone
    * @param tookUs from its end until the target served and no older erasure was pending, or NEVER
    */
-  public record Recovery(long endUs, long tookUs, Meters.Window window, Meters.Stall stall) {}
+  public record Recovery(
+      long startUs, long endUs, long tookUs, Meters.Window window, Meters.Stall stall) {}
 
   /** When a fault was undone, and the window that opened when its nodes served again. */
-  private record Undone(long endUs, long servedUs, Meters.Window window, Meters.Stall stall) {}
+  private record Undone(
+      long startUs, long endUs, long servedUs, Meters.Window window, Meters.Stall stall) {}
 
   private interface NodeStep {
     void run(int node) throws Exception;
@@ -130,6 +138,28 @@ public final class Faults {
     run.clock.sleepUntil(run.clock.atUs(fault.atS()));
     Action action = fault.action();
     List<Integer> nodes = action == Action.RESTART ? beginInTurn(fault) : begin(fault);
+    if (action != Action.DRAIN && action != Action.SPLIT) {
+      return carryOut(fault, nodes);
+    }
+    // A store and its replicas take one move or split at a time.
+    int store =
+        run.stores.source(run.stores.shards(run.stores.storeOf(nodes.get(0))).get(0)).store();
+    Lock turn = reshapeTurns.computeIfAbsent(store, first -> new ReentrantLock(true));
+    turn.lockInterruptibly();
+    try {
+      restartTurn.lockInterruptibly();
+      return carryOut(fault, nodes);
+    } finally {
+      // A split lets go of this sooner.
+      if (restartTurn.isHeldByCurrentThread()) {
+        restartTurn.unlock();
+      }
+      turn.unlock();
+    }
+  }
+
+  private Undone carryOut(Fault fault, List<Integer> nodes) throws InterruptedException {
+    Action action = fault.action();
     long startUs = run.clock.nowUs();
     Meters.Stall stall = new Meters.Stall(startUs);
     run.meters.stalls.add(stall);
@@ -157,7 +187,7 @@ public final class Faults {
     Meters.Window window = new Meters.Window(shard -> struck[shard.number()], servedUs);
     run.meters.windows.add(window);
     say.accept(action.label() + " of " + String.join(", ", names) + " is over");
-    return new Undone(endUs, servedUs, window, stall);
+    return new Undone(startUs, endUs, servedUs, window, stall);
   }
 
   /** Finds the target's nodes, and counts them as under the fault from now on. */
@@ -272,42 +302,40 @@ public final class Faults {
 
   /** It excuses nothing. Restarts wait for it, since a shard is not in sync while it moves. */
   private void drain(int target) throws InterruptedException {
-    restartTurn.lockInterruptibly();
-    try {
-      int node = run.stores.heirOf(target);
-      int spare =
-          IntStream.range(0, controls.size())
-              .filter(other -> run.stores.storeOf(other) == run.stores.storeOf(node))
-              .filter(other -> run.stores.isSpare(other) && run.stores.originOf(other) == other)
-              .findFirst()
-              .orElseThrow();
-      String name = controls.get(node).name();
-      String to = controls.get(spare).name();
-      insist("drain " + name, () -> operator.drain(name, to));
-      awaitReshaped();
-      run.stores.replace(node, spare);
-      controls.get(node).stop(machine.cluster()::stop);
-    } finally {
-      restartTurn.unlock();
-    }
+    int node = run.stores.heirOf(target);
+    int spare =
+        IntStream.range(0, controls.size())
+            .filter(other -> run.stores.storeOf(other) == run.stores.storeOf(node))
+            .filter(other -> run.stores.isSpare(other) && run.stores.originOf(other) == other)
+            .findFirst()
+            .orElseThrow();
+    String name = controls.get(node).name();
+    String to = controls.get(spare).name();
+    insist("drain " + name, () -> operator.drain(name, to));
+    String store = run.stores.name(run.stores.storeOf(node));
+    awaitReshapes(states -> !states.containsKey(store));
+    run.stores.replace(node, spare);
+    controls.get(node).stop(machine.cluster()::stop);
   }
 
-  /** It excuses nothing. Drains and restarts wait for it. */
+  /**
+   * It excuses nothing. Drains and restarts wait until its new shards serve, but not for its
+   * cleaning.
+   */
   private void split(String store) throws InterruptedException {
-    restartTurn.lockInterruptibly();
-    try {
-      long fromUs = run.clock.nowUs();
-      int number = run.stores.number(store);
-      int from = run.stores.shards(number).size() << splits.add(store, 1);
-      insist("split " + store, () -> operator.split(store, from));
-      awaitReshaped();
-      run.health.disturbed(number, fromUs, run.clock.nowUs());
-    } finally {
-      restartTurn.unlock();
-    }
+    long fromUs = run.clock.nowUs();
+    int number = run.stores.number(store);
+    int from = run.stores.shards(number).size() << splits.add(store, 1);
+    List<String> names =
+        IntStream.of(run.stores.withReplicas(number)).mapToObj(run.stores::name).toList();
+    insist("split " + store, () -> operator.split(store, from));
+    awaitReshapes(states -> states.getOrDefault(store, CLEANING).equals(CLEANING));
+    restartTurn.unlock();
+    awaitReshapes(states -> names.stream().noneMatch(states::containsKey));
+    run.health.disturbed(number, fromUs, run.clock.nowUs());
   }
 
-  private void awaitReshaped() throws InterruptedException {
+  private void awaitReshapes(Predicate<Map<String, String>> goal) throws InterruptedException {
     AtomicBoolean ended = new AtomicBoolean();
     long limitUs = run.clock.nowUs() + LONGEST_RESHAPE.toNanos() / 1000;
     while (!ended.get()) {
@@ -316,7 +344,7 @@ public final class Faults {
           "A move or split has not ended in %s minutes",
           LONGEST_RESHAPE.toMinutes());
       Thread.sleep(MOVE_POLL_MS);
-      insist("list the moves and splits", () -> ended.set(!operator.anyMovesOrSplits()));
+      insist("list the moves and splits", () -> ended.set(goal.test(operator.reshapes())));
     }
   }
 
@@ -355,7 +383,7 @@ public final class Faults {
     long recoveredUs = Math.max(undone.servedUs(), erasures.olderCompleteUs(undone.endUs()));
     undone.window().close(recoveredUs);
     long tookUs = recoveredUs == NEVER ? NEVER : recoveredUs - undone.endUs();
-    return new Recovery(undone.endUs(), tookUs, undone.window(), undone.stall());
+    return new Recovery(undone.startUs(), undone.endUs(), tookUs, undone.window(), undone.stall());
   }
 
   private final class CurrentRoles implements Targets.Roles {

@@ -9,10 +9,13 @@ import dev.cenotaph.bench.load.Run;
 import dev.cenotaph.bench.workload.Shard;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,10 @@ public final class ShardWatch {
   private final Consumer<String> say;
   private final List<Shard> shards;
   private final Map<Shard, Look> lastLooks = new HashMap<>();
+
+  /** The stores of which a shard that was split off lacked a primary or a copy at the last look. */
+  private final Set<Integer> childrenBehind = new HashSet<>();
+
   private long epochsAtStart;
 
   /** What the map says of one shard. */
@@ -58,6 +65,11 @@ public final class ShardWatch {
     for (Shard shard : shards) {
       await(shard, "all its copies in sync", state -> state.inSync.size() == shard.nodes().size());
     }
+    run.tasks.await(this::childrenAreInSync, LONGEST_WAIT);
+  }
+
+  private synchronized boolean childrenAreInSync() {
+    return childrenBehind.isEmpty();
   }
 
   /** The shard's primary at this moment, or as soon as it has one. */
@@ -114,12 +126,27 @@ public final class ShardWatch {
 
   private void look(int store, Map<Shard, State> into) throws IOException {
     long askedUs = run.clock.nowUs();
+    List<Shard> laidOut = run.stores.shards(store);
+    List<State> children = new ArrayList<>();
     operator.shards(
         run.stores.name(store),
         item -> {
-          Shard shard = run.stores.shards(store).get(item.path("shard").asInt());
-          into.put(shard, note(shard, new Look(parse(item), askedUs)));
+          int number = item.path("shard").asInt();
+          if (number < laidOut.size()) {
+            Shard shard = laidOut.get(number);
+            into.put(shard, note(shard, new Look(parse(item), askedUs)));
+          } else {
+            children.add(parse(item));
+          }
         });
+    int copies = laidOut.get(0).nodes().size();
+    synchronized (this) {
+      childrenBehind.remove(store);
+      if (children.stream()
+          .anyMatch(child -> child.primary == null || child.inSync.size() < copies)) {
+        childrenBehind.add(store);
+      }
+    }
   }
 
   private static State parse(JsonNode item) {

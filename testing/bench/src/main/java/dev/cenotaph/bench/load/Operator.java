@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The operator's commands, as the command line implements them. Each blocks, or throws. */
@@ -42,7 +43,8 @@ public interface Operator {
   /** Begins to double the shards of a store that has this many. */
   void split(String store, int fromShards) throws IOException;
 
-  boolean anyMovesOrSplits() throws IOException;
+  /** The stores that are being moved or split, each with the state of its split, or "moving". */
+  Map<String, String> reshapes() throws IOException;
 
   void backup(String node) throws IOException;
 
