@@ -69,6 +69,10 @@ final class CopyRole implements Election.Owner {
   private volatile boolean stopped;
   private volatile CompletableFuture<Void> takeover = CompletableFuture.completedFuture(null);
   private boolean leaving;
+
+  /** The last epoch in which the shard is known to have had a primary. */
+  private long ledEpoch;
+
   private long handedOverIn = -1;
   private long handedOverAtNanos;
   private long tickDueNanos;
@@ -87,6 +91,7 @@ final class CopyRole implements Election.Owner {
     WriteLog log = context.log();
     enteredBefore = Math.max(marks.epochAtStart(), log == null ? 0 : log.epochNumber());
     epoch = Math.max(first.getEpoch(), enteredBefore);
+    ledEpoch = epoch;
     watch = new PrimaryWatch(loop::nanos);
     election = new Election(loop, peers, this);
     keeper = log == null ? null : new LogKeeper(log, context, this::epoch, this::resign);
@@ -190,6 +195,10 @@ final class CopyRole implements Election.Owner {
     state = newer;
     noteCompany();
     raise(newer.getEpoch());
+    if (newer.getEpoch() == epoch && !newer.getPrimary().isEmpty()) {
+      ledEpoch = epoch;
+      watch.claimsFailed(0);
+    }
     if (term != null) {
       term.heard();
     }
@@ -212,7 +221,8 @@ final class CopyRole implements Election.Owner {
       resign();
       epoch = later;
       stopResting();
-      watch.awaitAnother(PrimaryWatch.SILENCE);
+      watch.claimsFailed(later - ledEpoch - 1);
+      watch.awaitClaimant();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.copies;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,12 @@ final class PrimaryWatch {
   /** Networks stall for up to half a second with nothing wrong. */
   static final Duration SILENCE = Duration.ofMillis(750);
 
+  private static final int MOST_DOUBLINGS = 2;
+
   private final LongSupplier clock;
   private @Nullable String primary;
+  private long silenceNanos = SILENCE.toNanos();
+  private boolean awaitsClaimant;
   private long heardNanos;
   private long patientUntilNanos;
 
@@ -27,7 +32,22 @@ final class PrimaryWatch {
   /** Gives some other copy this long to make itself heard. */
   synchronized void awaitAnother(Duration patience) {
     primary = null;
+    awaitsClaimant = false;
     patientUntilNanos = clock.getAsLong() + patience.toNanos();
+  }
+
+  /** Says that an epoch has been claimed, by a copy that has yet to be heard. */
+  synchronized void awaitClaimant() {
+    awaitAnother(Duration.ofNanos(silenceNanos));
+    awaitsClaimant = true;
+  }
+
+  /**
+   * Says how many claims in a row have brought no primary. Each doubles the patience, or copies
+   * that are short of CPU would interrupt each other without end.
+   */
+  synchronized void claimsFailed(long claims) {
+    silenceNanos = SILENCE.toNanos() << Longs.constrainToRange(claims, 0, MOST_DOUBLINGS);
   }
 
   /** Says that a node has closed its connection, or says that it does not lead. */
@@ -40,15 +60,16 @@ final class PrimaryWatch {
   /** Does not count a time in which this copy itself stood still. */
   synchronized void excuse(long nanos) {
     heardNanos += nanos;
+    patientUntilNanos += awaitsClaimant ? nanos : 0;
   }
 
   synchronized @Nullable String primary() {
-    return clock.getAsLong() - heardNanos < SILENCE.toNanos() ? primary : null;
+    return clock.getAsLong() - heardNanos < silenceNanos ? primary : null;
   }
 
   /** How long until the primary counts as silent, if it is not heard again. */
   synchronized Duration untilSilent() {
-    return SILENCE.minusNanos(clock.getAsLong() - heardNanos);
+    return Duration.ofNanos(silenceNanos - (clock.getAsLong() - heardNanos));
   }
 
   /** Whether the primary was heard so lately that its silence cannot be due soon. */
@@ -58,7 +79,7 @@ final class PrimaryWatch {
 
   /** Whether the shard has seemed leaderless for at least this long. */
   synchronized boolean leaderlessFor(Duration time) {
-    long since = primary == null ? patientUntilNanos : heardNanos + SILENCE.toNanos();
+    long since = primary == null ? patientUntilNanos : heardNanos + silenceNanos;
     return clock.getAsLong() - since >= time.toNanos();
   }
 }

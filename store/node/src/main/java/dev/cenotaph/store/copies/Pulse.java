@@ -8,10 +8,10 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * Repeats a primary's last heartbeats while its control loop is too busy to send new ones. That
- * loop also serves the clients, and a takeover would only move their load to a colder process. A
- * frozen or dead process repeats nothing, so it is replaced as soon as ever. A repeat is a doubled
- * message, which confirms no later read. Thread-safe.
+ * Repeats a primary's last heartbeats, or a claimant's seals, while its control loop is too busy to
+ * send new ones. That loop also serves the clients, and a takeover would only move their load to a
+ * colder process. A frozen or dead process repeats nothing, so it is replaced as soon as ever. A
+ * repeat is a doubled message, which confirms no later read. Thread-safe.
  */
 public final class Pulse {
   private static final Duration INTERVAL = Duration.ofMillis(200);
@@ -33,7 +33,14 @@ public final class Pulse {
     this.leads = leads;
   }
 
-  public synchronized void sent(String node, CopyMessage heartbeat) {
+  /** Takes each message that the copy sends. */
+  public void sent(String node, CopyMessage message) {
+    if (message.hasHeartbeat() || message.hasSeal()) {
+      keep(node, message);
+    }
+  }
+
+  private synchronized void keep(String node, CopyMessage heartbeat) {
     if (lastBeats.isEmpty()) {
       loop.onNextBeat(INTERVAL, this::repeatOverdue);
     }
@@ -46,7 +53,9 @@ public final class Pulse {
             (node, beat) -> {
               if (isOlder(beat, INTERVAL) && leads.getAsBoolean()) {
                 CopyMessage.Builder repeat = beat.message().toBuilder();
-                repeat.getHeartbeatBuilder().setEchoOnly(true);
+                if (repeat.hasHeartbeat()) {
+                  repeat.getHeartbeatBuilder().setEchoOnly(true);
+                }
                 link.send(node, repeat.build());
               }
             });

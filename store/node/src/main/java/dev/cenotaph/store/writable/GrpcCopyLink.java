@@ -71,7 +71,11 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     pulseChannels = Channels.peers(context.config(), PULSE_THREAD);
     valueChannels = Channels.peers(context.config(), VALUES_THREAD);
     forwarder = new Forwarder(shard, this::forward);
-    pulse = new Pulse(pulseLoop, this::sendPulse, () -> log.writer() != null);
+    pulse =
+        new Pulse(
+            pulseLoop,
+            this::sendPulse,
+            () -> log.writer() != null || !log.takeoverEnded().isDone());
   }
 
   /** Says on which call a follower has last answered. */
@@ -86,9 +90,7 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
       logLines.computeIfAbsent(node, this::logLine).send(message);
       return;
     }
-    if (message.hasHeartbeat()) {
-      pulse.sent(node, message);
-    }
+    pulse.sent(node, message);
     Line<?> control = controlLines.computeIfAbsent(node, this::controlLine);
     FollowCall follower = followers.get(node);
     if (follower == null || !follower.isOpen()) {

@@ -44,6 +44,17 @@ class PulseTest {
     assertThat(repeats).isEmpty();
   }
 
+  @Test
+  void aBusyClaimantIsStillHeard() {
+    List<CopyMessage> heard = new ArrayList<>();
+    var seal = CopyMessage.newBuilder().setSeal(CopyMessage.Empty.getDefaultInstance()).build();
+    new Pulse(loop, (node, message) -> heard.add(message), () -> true).sent("b", seal);
+
+    loop.pass(PrimaryWatch.SILENCE.minusMillis(300));
+
+    assertThat(heard).isNotEmpty().containsOnly(seal);
+  }
+
   private void beatForASecond() {
     for (int round = 1; round <= 10; round++) {
       var beat = Heartbeat.newBuilder().setRound(round);
