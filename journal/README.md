@@ -177,6 +177,7 @@ describes the product as it is.
 - [Beside Kafka](beside-kafka.md)
 - [Takeovers and overload on a full machine](peak-takeovers.md)
 - [Short waits under overload](overload.md)
+- [Where a takeover's time goes](quick-takeovers.md)
 - [One round of syncs](one-round-of-syncs.md)
 - [One budget for a node's background I/O](disk-budget.md)
 - [Writing a value once on each node](values-written-once.md)

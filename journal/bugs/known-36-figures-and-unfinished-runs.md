@@ -32,9 +32,6 @@ We ran `restored-replica.json --copies 3` unchanged at `38a3b071`, on a quiet ma
 and a half minutes after the start, set-up included, a node stopped, and the history was not checked. So it has still not passed as
 written. The whole soak was not tried again.
 
-## Still open
+## The authority's leader
 
-A takeover needs two commits of the authority, whose leader keeps its place on a slow disk. So a hand-over from the disk that the authority is led from is still slow.
-
-`SlowLeaderTest` shows that the leader stays, and is expected to fail. A leader that steps down was considered and not built. A quiet authority commits about once a second, so it could not tell a slow disk
-from one slow sync before the shard's primary has given way, after 1.2 s. It would need a probe of its own.
+A takeover needs two commits of the authority, whose leader kept its place on a slow disk. It now [hands over](../quick-takeovers.md#a-leader-on-a-slow-disk), which `SlowLeaderTest` shows.

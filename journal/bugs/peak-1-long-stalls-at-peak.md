@@ -23,4 +23,5 @@ Only the client sheds, and only what is above its usual rate. [The journal](../p
 
 ## Still open
 
-On four busy cores the longest wait fell from 10 to 15 s to 3 to 7 s. The whole cluster has not been compared on a busy host. A machine that stays well below the offered rate still fails writes, as it must.
+[The writes that are let in](../overload.md) now have a short queue. Reads and sweeps still wait behind the gate's backlog of half a second, which `OverloadedGateTest` expects to fail.
+A smaller backlog would hold writes up at every flush of an engine. A machine that stays well below the offered rate still fails writes, as it must.
