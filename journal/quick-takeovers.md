@@ -55,6 +55,13 @@ On cores with a load of 40 each, one planned hand-over became four claims and a 
 A primary's heartbeats were already repeated from another thread, but a claimant's seals were not. A follower also counted its own stall against the claimant.
 Both are mended, and each claim that brings no primary doubles the patience, up to 3 s. A dead claimant is still noticed at once, by its connection.
 
+## Restarts that take the cores
+
+A JVM's start takes about ten seconds of CPU on many threads. When a machine's eight nodes restart beside the others, as in the bench, every store's p99 suffers.
+[A patch](alternatives/gentle-starts.patch) had the warden keep a restarting node on idle cores until it was ready, for up to 20 s. It was run once, on a quiet machine with four idle cores.
+The p99 through three faults was 108 ms, where earlier builds had 408 and 664. But the nodes took 20 to 26 s to return, and erasures' p99 rose from 10 to 19 s.
+The next fault then found two shards with one follower still starting, and they waited over 2 s for it. So the patch mostly put the work off, at the price of a longer time on two copies, and it was left out.
+
 ## The bench
 
 In `reshape.json` the drain and the restarts waited for the split's cleaning, which outlasts the traffic. They now wait only until its new shards serve, and `fault_began_s` shows when each began.
