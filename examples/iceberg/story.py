@@ -154,9 +154,11 @@ step("Spark and PyIceberg fill a table, and Spark updates some rows with positio
 catalog = RestCatalog("lake", **CLIENT)
 catalog.create_namespace("db")
 spark = start_spark()
+# This catalog reuses its metadata files' names, so a hub refuses a table without the last property.
 spark_writes("""CREATE TABLE $table (id bigint, customer string, generation bigint, day int,
     cents decimal(12, 2), note struct<text: string, tags: array<string>>, at timestamp)
-    USING iceberg PARTITIONED BY (day) TBLPROPERTIES ('write.update.mode' = 'merge-on-read')""")
+    USING iceberg PARTITIONED BY (day) TBLPROPERTIES ('write.update.mode' = 'merge-on-read',
+    'cenotaph.abandoned-until-ms' = '9223372036854775807')""")
 spark_writes("""INSERT INTO $table SELECT id, concat('cus-', id % 50), NULL, id % 3, id / 100,
     named_struct('text', concat('note ', id), 'tags', array('a', NULL)), timestamp_seconds(id) FROM range(3000)""")
 python_appends(

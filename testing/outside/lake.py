@@ -134,7 +134,36 @@ class Lake:
         file = self.server.folder / "lake.json"
         file.write_text(json.dumps({**settings, "keep_snapshots_s": 1}))
         kind = "--kind iceberg --level counted".split()
-        self.cluster.do("store", "add", LAKE, *kind, "--settings-file", file)
+        add = ["store", "add", LAKE, *kind, "--settings-file", file]
+        require(not self.cluster.attempt(*add), "A catalog that reuses file names was taken")
+        with self.catalog.load_table(TABLE).transaction() as change:
+            change.set_properties({"cenotaph.abandoned-until-ms": str(2**63 - 1)})
+        self.cluster.do(*add)
+
+    def join_with_rows_of_unknown_age(self):
+        subject = "cus-0"
+        self.write(stale=[subject])
+        self.erase(subject)
+        erasure = self.last_erasure
+        self.reopen(subject)
+        self.write()
+        self.join()
+        path = f"/v1/erasures/{erasure}"
+        eventually(
+            "the erasure asks about the rows",
+            lambda: "reopened-rows" in json.dumps(self.cluster.ask("GET", path)),
+        )
+        require(self.rows(TABLE) == self.rows(TWIN), "Rows of unknown age went unasked")
+        self.cluster.do("store", "reopened-rows", LAKE, erasure, "old", "--reason", "Old", "--yes")
+        self.settle()
+
+    def reopen(self, subject):
+        tombstone = self.generations[subject]
+        eventually(
+            f"{subject} is reopened",
+            lambda: self.cluster.attempt("reopen", subject, "--expected-generation", tombstone),
+        )
+        self.generations[subject] += 1
 
     def live(self):
         return [subject for subject, generation in self.generations.items() if generation % 2]
@@ -261,12 +290,7 @@ class LakeOperator(Operator):
     def reopen(self):
         subject = self.lake.erase()
         self.lake.settle()
-        tombstone = self.lake.generations[subject]
-        eventually(
-            f"{subject} is reopened",
-            lambda: self.cluster.attempt("reopen", subject, "--expected-generation", tombstone),
-        )
-        self.lake.generations[subject] += 1
+        self.lake.reopen(subject)
         self.lake.write(stale=[subject])
         self.lake.erase()
 
@@ -302,8 +326,7 @@ def check(random, folder, port):
         topology = {"hubs": 2, "stores": [{"name": STORE, "kind": "key-value"}]}
         with running(folder, port + len(PORTS) + 1, topology) as cluster:
             lake = Lake(cluster, server, random)
-            lake.write()
-            lake.join()
+            lake.join_with_rows_of_unknown_age()
             operator = LakeOperator(cluster, lake, random)
             for step in random.sample(operator.choices(), len(operator.choices())):
                 print(" ", step.__name__)

@@ -35,6 +35,11 @@ const EVENTS_READ = 500;
 
 const isLowerBound = (store) => store.verified_at && !store.count_exact;
 
+function rowsRemoved(store) {
+  if (!isLowerBound(store)) return number(store.rows_removed);
+  return store.rows_removed ? `at least ${number(store.rows_removed)}` : "not counted";
+}
+
 /** @type {Column<StoreLine>[]} */
 const STORE_COLUMNS = [
   column("Store", (s) => h("strong", null, s.name)),
@@ -42,7 +47,7 @@ const STORE_COLUMNS = [
   {
     title: "Rows removed",
     class: "number",
-    cell: (s) => `${isLowerBound(s) ? "at least " : ""}${number(s.rows_removed)}`,
+    cell: rowsRemoved,
   },
   numeric("Attempts", (s) => s.attempts),
   column(
@@ -150,7 +155,9 @@ function weakerEvidence({ level, not_checked, reference, attested_by }) {
 function summary(erasure, stores) {
   const verified = stores.filter((s) => !s.pending && s.verified_at && s.level === "fenced").length;
   const rows = stores.reduce((sum, s) => sum + s.rows_removed, 0);
-  const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${stores.some(isLowerBound) ? "at least " : ""}${count(rows, "row")} removed`;
+  let removed = `${count(rows, "row")} removed`;
+  if (stores.some(isLowerBound)) removed = rows ? `at least ${removed}` : "rows not counted";
+  const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${removed}`;
   return card(
     null,
     row(h("h2", { class: "subject" }, code(erasure.subject)), stateBadge(erasure.state)),

@@ -99,8 +99,8 @@ public final class CertificatePage {
           "td",
           entry.getKey(),
           store.path("level").asText("fenced"),
-          (CertificateWords.countIsExact(store) ? "" : "at least ")
-              + store.path("rows_removed").asText(),
+          CertificateWords.rowsRemoved(
+              store.path("rows_removed").asLong(), CertificateWords.countIsExact(store)),
           time(verified.path("at"), whyUnverified(store)),
           verified.isObject()
               ? verified.path("node").asText() + ", " + verified.path("incarnation")

@@ -17,14 +17,14 @@ public record CertificateWords(JsonNode certificate) {
     List<JsonNode> verified =
         stores.stream().filter(store -> store.hasNonNull("verified")).toList();
     boolean exact = stores.stream().allMatch(CertificateWords::countIsExact);
+    long rows = stores.stream().mapToLong(store -> store.path("rows_removed").asLong()).sum();
     Set<String> named = new HashSet<>();
     certificate.path("stores").fieldNames().forEachRemaining(named::add);
     certificate.path("unconfirmed_stores").forEach(store -> named.add(store.asText()));
     return say(
-        "Erasure %s removed %s%s rows of %s, and %s of %s stores verified that none remained.",
+        "Erasure %s removed %s rows of %s, and %s of %s stores verified that none remained.",
         certificate.path("erasure_id"),
-        exact ? "" : "at least ",
-        stores.stream().mapToLong(store -> store.path("rows_removed").asLong()).sum(),
+        exact ? rows : rows > 0 ? "at least " + rows : "an uncounted number of",
         certificate.path("subject"),
         verified.size(),
         named.size());
@@ -270,6 +270,11 @@ public record CertificateWords(JsonNode certificate) {
 
   static boolean retains(JsonNode store) {
     return store.path("status").asText().equals("retained");
+  }
+
+  /** A store's removed rows, for a table's cell. */
+  public static String rowsRemoved(long rows, boolean exact) {
+    return exact ? Long.toString(rows) : rows > 0 ? "at least " + rows : "not counted";
   }
 
   /** A certificate from 0.1.0 does not say. */

@@ -17,4 +17,16 @@ class CertificatePageTest {
     assertThat(CertificatePage.of(new ObjectMapper().readTree(certificate)))
         .contains("removed at least 2 rows of ann", "<td>at least 2</td>");
   }
+
+  @Test
+  void aStoreThatDoesNotCountWhatItRemovesIsGivenNoNumber() throws IOException {
+    String certificate =
+        """
+        {"erasure_id": "1", "subject": "ann", "weaker_stores": ["lake"], "stores": {"lake":
+          {"level": "counted", "rows_removed": 0, "count_exact": false}}}""";
+
+    assertThat(CertificatePage.of(new ObjectMapper().readTree(certificate)))
+        .contains("removed an uncounted number of rows of ann", "<td>not counted</td>")
+        .doesNotContain("at least");
+  }
 }

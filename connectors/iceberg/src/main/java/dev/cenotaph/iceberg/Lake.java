@@ -102,7 +102,6 @@ final class Lake implements BackgroundStore {
 
     private static boolean checkFiles(SealedTable table, Workers workers)
         throws IOException, InterruptedException {
-      OtherStates.folder(table);
       var files = Listing.of(table, workers).files().values();
       files.forEach(file -> Coverage.ofEntry(table, file));
       workers.<ContentFile<?>, Boolean>each(

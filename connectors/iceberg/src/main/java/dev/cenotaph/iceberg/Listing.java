@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ManifestContent;
@@ -39,10 +38,10 @@ final class Listing {
 
   private final Map<String, ContentFile<?>> files = new HashMap<>();
 
-  private Listing(TableMetadata state, TableFiles io, Workers workers, Predicate<Snapshot> which) {
+  private Listing(TableMetadata state, TableFiles io, Workers workers, long after) {
     this.workers = workers;
     metadata = state;
-    snapshots = metadata.snapshots().stream().filter(which).toList();
+    snapshots = metadata.snapshots().stream().filter(one -> one.sequenceNumber() > after).toList();
     this.io = io;
   }
 
@@ -51,11 +50,11 @@ final class Listing {
     return after(-1, table, workers);
   }
 
-  /** Every snapshot of a state that the catalog does not have. */
-  static Listing of(TableMetadata state, TableFiles io, Workers workers)
+  /** What any state of any table got after a sequence number. */
+  static Listing of(TableMetadata state, long sequence, TableFiles io, Workers workers)
       throws IOException, InterruptedException {
-    Listing listing = new Listing(state, io, workers, one -> true);
-    listing.read(-1);
+    Listing listing = new Listing(state, io, workers, sequence);
+    listing.read(sequence);
     return listing;
   }
 
@@ -63,11 +62,8 @@ final class Listing {
   static Listing after(long sequence, SealedTable table, Workers workers)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      Listing listing =
-          new Listing(table.refresh(), table.io(), workers, one -> one.sequenceNumber() > sequence);
       try {
-        listing.read(sequence);
-        return listing;
+        return of(table.refresh(), sequence, table.io(), workers);
       } catch (IOException | RuntimeException e) {
         // The table's owners may be expiring snapshots too.
         if (attempt == ATTEMPTS || !TableFiles.isMissing(e)) {
@@ -93,7 +89,7 @@ final class Listing {
         manifests.values(),
         (manifest, file) -> {
           if (file.fileSequenceNumber() == null || file.fileSequenceNumber() > after) {
-            files.putIfAbsent(io.path(file.location()), file);
+            files.putIfAbsent(io.spelling(file.location()), file);
           }
         });
   }

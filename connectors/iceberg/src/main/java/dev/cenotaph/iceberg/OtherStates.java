@@ -1,20 +1,27 @@
 package dev.cenotaph.iceberg;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 
@@ -27,112 +34,147 @@ final class OtherStates {
   /** A table property: the owners give up the other states that were written until this time. */
   private static final String ABANDONED = "cenotaph.abandoned-until-ms";
 
-  /** How many commits later the retry of a lost one is looked for. */
-  private static final int RETRY_WITHIN = 20;
+  private static final Pattern UNIQUE = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}");
+
+  /** Two commits on one state that lie closer than this raced, and no restore came between. */
+  private static final Duration RACE = Duration.ofSeconds(30);
+
+  /** How long a race's loser is kept if it has rows, in case a restore did come between. */
+  private static final Duration LOSER_KEPT = Duration.ofHours(1);
+
+  private record Version(String path, long atMs) {}
 
   private final SealedTable table;
+  private final Set<String> listed;
   private final TreeSet<String> unplaced = new TreeSet<>();
 
   /** The last state of each other line, by its file. */
   private final Map<String, TableMetadata> ends = new HashMap<>();
 
-  /** The present state's file and those that led to it, the latest first. */
-  private final List<String> line;
+  /** The present state and those that led to it, the latest first. */
+  private final List<Version> line;
 
   private OtherStates(SealedTable table) throws IOException {
     this.table = table;
     // The listing comes first, so that no later commit looks like another line's.
-    for (String path : table.io().list(folder(table))) {
+    for (String path : table.io().listAll()) {
       if (path.endsWith(".metadata.json") || path.endsWith(".metadata.json.gz")) {
         unplaced.add(path);
       }
     }
+    listed = Set.copyOf(unplaced);
     line = place(table.refresh());
     while (!unplaced.isEmpty()) {
-      String path = unplaced.last();
-      TableMetadata state = read(path);
-      place(state);
-      if (table.identity.uuid().equals(state.uuid())) {
-        ends.put(path, state);
-      }
+      String path = unplaced.pollLast();
+      read(path)
+          .ifPresent(
+              state -> {
+                place(state);
+                if (table.identity.uuid().equals(state.uuid())) {
+                  ends.put(path, state);
+                }
+              });
     }
   }
 
-  /** Where the catalog writes the table's metadata files. */
-  static String folder(SealedTable table) {
-    String file = table.current().metadataFileLocation();
-    if (file == null) {
-      throw new Uncovered("its catalog names no metadata file, so a restore could not be seen");
+  /** Throws unless a restore of the catalog would leave the newer states' files to be seen. */
+  static void requireTraces(TableMetadata table, TableFiles io) {
+    String file = table.metadataFileLocation();
+    if (abandoned(table) != Long.MAX_VALUE
+        && (file == null || !UNIQUE.matcher(TableFiles.nameOf(io.path(file))).find())) {
+      throw new Uncovered(
+          "its catalog may reuse its metadata files' names, so a round after a restore could destroy the newer state. Use another catalog, or give up all such states by setting the table's property %s to %s"
+              .formatted(ABANDONED, Long.MAX_VALUE));
     }
-    String path = table.io().path(file);
-    return path.substring(0, path.lastIndexOf('/'));
   }
 
-  /** Throws unless every state that the catalog could be put forward to can do without these. */
-  static void requireNoneNeeds(Set<String> files, SealedTable table, Workers workers)
+  private static long abandoned(TableMetadata table) {
+    return Objects.requireNonNullElse(Longs.tryParse(table.property(ABANDONED, "")), 0L);
+  }
+
+  /**
+   * Throws unless every state that the catalog could be put forward to can do without {@code
+   * going}.
+   *
+   * @param kept the other files that the table has
+   */
+  static void requireNoneNeeds(
+      Set<String> going, Set<String> kept, SealedTable table, Workers workers)
       throws IOException, InterruptedException {
+    long abandoned = abandoned(table.current());
+    if (abandoned == Long.MAX_VALUE) {
+      return;
+    }
     OtherStates others = new OtherStates(table);
-    long abandoned =
-        Objects.requireNonNullElse(Longs.tryParse(table.current().property(ABANDONED, "")), 0L);
-    for (TableMetadata state : others.ends.values()) {
+    List<TableMetadata> latestFirst = new ArrayList<>(others.ends.values());
+    latestFirst.sort(Comparator.comparingLong(TableMetadata::lastUpdatedMillis).reversed());
+    for (TableMetadata state : latestFirst) {
       if (state.lastUpdatedMillis() > abandoned
-          && !others.wasRetried(state)
-          && others.mayNeed(state, files, workers)) {
-        throw new Uncovered(
-            "its state %s, which a restore of the catalog or a failed commit left, needs files that are due to be deleted. Put that state back, or give it up by setting the table's property %s to %s"
+          && !others.isLeftOver(state, Sets.union(going, kept))
+          && others.mayNeed(state, going, workers)) {
+        throw new Tidy.Needed(
+            "its other state %s needs files that are due to be deleted. If a restore left it, put it back, or give it up by setting the table's property %s to %s. A commit that lost a race is given up within an hour"
                 .formatted(
                     TableFiles.nameOf(state.metadataFileLocation()),
                     ABANDONED,
-                    Collections.max(
-                        others.ends.values().stream()
-                            .map(TableMetadata::lastUpdatedMillis)
-                            .toList())));
+                    state.lastUpdatedMillis()));
       }
     }
   }
 
   /** Accounts for a state's file and all that led to it, and returns them, the latest first. */
-  private List<String> place(TableMetadata state) {
-    List<String> files = new ArrayList<>(List.of(table.io().path(state.metadataFileLocation())));
-    unplaced.remove(files.get(0));
-    for (List<String> earlier = before(state); !earlier.isEmpty(); ) {
-      String oldest = earlier.get(earlier.size() - 1);
+  private List<Version> place(TableMetadata state) {
+    String file = table.io().path(state.metadataFileLocation());
+    List<Version> versions = new ArrayList<>(List.of(new Version(file, state.lastUpdatedMillis())));
+    unplaced.remove(file);
+    for (List<Version> earlier = before(state); !earlier.isEmpty(); ) {
+      String oldest = Iterables.getLast(earlier).path;
       boolean goesOn = unplaced.contains(oldest);
-      files.addAll(earlier);
-      earlier.forEach(unplaced::remove);
-      earlier.forEach(ends::remove);
-      earlier = goesOn && !unplaced.isEmpty() ? before(read(oldest)) : List.of();
+      versions.addAll(earlier);
+      earlier.forEach(one -> unplaced.remove(one.path));
+      earlier.forEach(one -> ends.remove(one.path));
+      earlier = goesOn ? read(oldest).map(this::before).orElse(List.of()) : List.of();
     }
-    return files;
+    return versions;
   }
 
-  /** A table that was moved also names files of its former folder, which match none here. */
-  private List<String> before(TableMetadata state) {
-    String folder = folder(table);
+  private List<Version> before(TableMetadata state) {
     return Lists.reverse(state.previousFiles()).stream()
-        .map(entry -> folder + "/" + TableFiles.nameOf(entry.file()))
+        .map(entry -> new Version(table.io().spelling(entry.file()), entry.timestampMillis()))
         .toList();
   }
 
-  /** A commit that lost a race was never the table's state. Its retry has the same snapshot id. */
-  private boolean wasRetried(TableMetadata state) {
-    int parent = line.indexOf(Iterables.getFirst(before(state), ""));
-    if (parent < 0) {
+  /**
+   * Whether plain use explains a state: it is a commit that failed, or an ancestor whose
+   * successors' files the owners have deleted.
+   *
+   * @param known the files that the present line has, or has had since the last deletion
+   */
+  private boolean isLeftOver(TableMetadata state, Set<String> known) {
+    long at = state.lastUpdatedMillis();
+    String parent = before(state).stream().map(Version::path).findFirst().orElse("");
+    int fork = Iterables.indexOf(line, one -> one.path.equals(parent));
+    boolean cutOff = at < Iterables.getLast(line).atMs;
+    if (fork <= 0 && !cutOff) {
       return false;
     }
-    Set<Long> added = new HashSet<>();
-    state.snapshots().forEach(one -> added.add(one.snapshotId()));
-    try {
-      read(line.get(parent)).snapshots().forEach(one -> added.remove(one.snapshotId()));
-      return Lists.reverse(line.subList(Math.max(0, parent - RETRY_WITHIN), parent)).stream()
-          .map(this::read)
-          .anyMatch(later -> added.stream().anyMatch(id -> later.snapshot(id) != null));
-    } catch (RuntimeException e) {
-      if (TableFiles.isMissing(e)) {
-        return false;
-      }
-      throw e;
+    String lastWrite =
+        state.snapshots().stream()
+            .filter(one -> !one.manifestListLocation().startsWith(table.ownFolder()))
+            .max(Comparator.comparingLong(Snapshot::sequenceNumber))
+            .map(one -> table.io().spelling(one.manifestListLocation()))
+            .filter(list -> !known.contains(list))
+            .orElse(null);
+    // Java's writers delete what they wrote for a commit that failed.
+    if (lastWrite != null && !table.io().newInputFile(lastWrite).exists()) {
+      return true;
     }
+    boolean overdue = System.currentTimeMillis() - at > LOSER_KEPT.toMillis();
+    if (fork <= 0) {
+      return lastWrite == null || (overdue && !listed.contains(parent));
+    }
+    long lead = line.get(fork - 1).atMs - at;
+    return Math.abs(lead) < RACE.toMillis() && (lastWrite == null || lead < 0 || overdue);
   }
 
   private boolean mayNeed(TableMetadata state, Set<String> files, Workers workers)
@@ -143,7 +185,7 @@ final class OtherStates {
       return true;
     }
     try {
-      Listing listing = Listing.of(state, table.io(), workers);
+      Listing listing = Listing.of(state, -1, table.io(), workers);
       return !Collections.disjoint(files, listing.reachedFrom(listing.snapshots));
     } catch (IOException | RuntimeException e) {
       // Its other snapshots may be whole.
@@ -154,7 +196,16 @@ final class OtherStates {
     }
   }
 
-  private TableMetadata read(String path) {
-    return TableMetadataParser.read(table.io(), path);
+  /** Empty if the owners have just deleted it, or if the catalog died while it wrote it. */
+  private Optional<TableMetadata> read(String path) {
+    try {
+      return Optional.of(TableMetadataParser.read(table.io(), path));
+    } catch (RuntimeException e) {
+      if (TableFiles.isMissing(e)
+          || Throwables.getRootCause(e) instanceof JsonProcessingException) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 }

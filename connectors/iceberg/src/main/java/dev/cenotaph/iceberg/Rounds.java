@@ -48,7 +48,7 @@ final class Rounds {
                 tables.add(
                     new TableWork(
                         name,
-                        () -> lake.load(name),
+                        lake,
                         settings,
                         shift,
                         () -> {

@@ -69,6 +69,7 @@ final class SealedTable implements TableOperations {
     current = table;
     identity = identify(table);
     files = new TableFiles(storage, table.location());
+    OtherStates.requireTraces(table, files);
   }
 
   private Identity identify(TableMetadata table) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableWork {
   final String name;
-  private final Supplier<SealedTable> loader;
+  private final Tables lake;
   private final LakeSettings settings;
   private final Shift shift;
   private final Runnable reportFinds;
@@ -29,26 +28,29 @@ final class TableWork {
   private @Nullable Finder finder;
   private boolean owesCount = true;
 
+  /** Whether files that the last finished round took out of the table may still exist. */
+  private boolean owesTidy;
+
+  /**
+   * Why they do. Counts and rounds go on meanwhile, so that rows which come back are dealt with.
+   */
+  private Tidy.@Nullable Needed needed;
+
   /** Whether a round has begun since the other tables last had their turn. */
   private boolean began;
 
   private String waitingFor = "";
 
-  TableWork(
-      String name,
-      Supplier<SealedTable> loader,
-      LakeSettings settings,
-      Shift shift,
-      Runnable reportFinds) {
+  TableWork(String name, Tables lake, LakeSettings settings, Shift shift, Runnable reportFinds) {
     this.reportFinds = reportFinds;
     this.name = name;
-    this.loader = loader;
+    this.lake = lake;
     this.settings = settings;
     this.shift = shift;
   }
 
   FencePoint clean() {
-    return count != null && count.isWhole() ? count.fences.point() : FencePoint.START;
+    return count != null && count.isWhole() && !owesTidy ? count.fences.point() : FencePoint.START;
   }
 
   Map<Job.Owner, Long> found() {
@@ -72,13 +74,15 @@ final class TableWork {
 
   /** Does all that is due, and returns the time at which more is. */
   long advance() throws IOException, InterruptedException {
-    SealedTable table = loader.get();
+    SealedTable table = lake.load(name);
     if (!table.identity.equals(known) || (count != null && count.isAhead(table))) {
       // It may be another table, or an older state of this one.
       known = table.identity;
       count = null;
       finder = null;
       owesCount = true;
+      owesTidy = false;
+      needed = null;
     }
     while (true) {
       Seal seal = table.seal().orElse(null);
@@ -130,12 +134,8 @@ final class TableWork {
       }
       Count fresh = new Count(new RowFences(fences, guardedSince(table)));
       if (finished != null || fences.point().position() > 0) {
-        // This comes first, since it shows that the table has all its files.
         fresh.catchUp(table, shift);
-        // In mid-round it would drop the lists of files that are still to expire.
-        if (finished != null) {
-          Tidy.run(table, shift);
-        }
+        owesTidy |= finished != null;
         count = fresh;
         table.refresh();
       }
@@ -147,6 +147,17 @@ final class TableWork {
         // The round that follows may remove them before the turn ends, and their lapse would go
         // unrecorded.
         reportFinds.run();
+      }
+    }
+    // The count has shown that the table has all its files. In mid-round this would drop the lists
+    // of those that are still to expire.
+    if (owesTidy && finished != null) {
+      try {
+        Tidy.run(table, lake, shift);
+        owesTidy = false;
+        needed = null;
+      } catch (Tidy.Needed why) {
+        needed = why;
       }
     }
   }
@@ -201,6 +212,9 @@ final class TableWork {
   }
 
   private long waitUntil(long due, String what) {
+    if (needed != null) {
+      throw needed;
+    }
     waitingFor = what + ", at " + Instant.ofEpochMilli(due).truncatedTo(ChronoUnit.SECONDS);
     return due;
   }

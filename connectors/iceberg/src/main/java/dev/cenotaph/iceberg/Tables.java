@@ -5,9 +5,13 @@ import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /** A lake's tables, and the connections that reach them. Thread-safe. */
 final class Tables implements Closeable {
@@ -15,6 +19,9 @@ final class Tables implements Closeable {
   private final Catalog catalog;
   private final Storage storage;
   private final Map<String, TableFiles> folders = new ConcurrentHashMap<>();
+
+  /** By a table's id, the sequence number through which it had only files of its own folder. */
+  private final Map<String, Long> ownThrough = new ConcurrentHashMap<>();
 
   Tables(LakeSettings settings, Storage storage) {
     this.settings = settings;
@@ -36,6 +43,44 @@ final class Tables implements Closeable {
           }
         });
     return table;
+  }
+
+  /**
+   * Throws if another table has imported any of a table's files. That table is refused, and it
+   * needs them in order to be mended.
+   */
+  void requireNoneImported(Set<String> files, SealedTable from, Workers workers)
+      throws InterruptedException {
+    for (String name : settings.tables().keySet()) {
+      if (!name.equals(from.name) && !Collections.disjoint(files, imported(name, workers))) {
+        throw new Tidy.Needed(
+            name
+                + " has imported some of its files, which are due to be deleted. Rewrite that table's files, and expire its older snapshots without deleting theirs");
+      }
+    }
+  }
+
+  private Set<String> imported(String name, Workers workers) throws InterruptedException {
+    try {
+      TableMetadata table = catalog.load(name);
+      TableFiles io = new TableFiles(storage, table.location());
+      String id = table.uuid() + table.location();
+      long through = ownThrough.getOrDefault(id, -1L);
+      // Format 1 numbers no commit, and a restore takes numbers back.
+      boolean goesOn = through > 0 && through <= table.lastSequenceNumber();
+      Set<String> paths = Listing.of(table, goesOn ? through : -1, io, workers).files().keySet();
+      paths.removeIf(io::owns);
+      ownThrough.put(id, paths.isEmpty() ? table.lastSequenceNumber() : -1);
+      return paths;
+    } catch (NoSuchTableException dropped) {
+      return Set.of();
+    } catch (IOException | RuntimeException e) {
+      throw new Tidy.Needed(
+          "its old files stay until "
+              + name
+              + ", which may use them, can be read: "
+              + Failures.explain(e));
+    }
   }
 
   @Override

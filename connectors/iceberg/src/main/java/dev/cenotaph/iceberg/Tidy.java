@@ -1,6 +1,7 @@
 package dev.cenotaph.iceberg;
 
 import dev.cenotaph.iceberg.files.TableFiles;
+import dev.cenotaph.iceberg.files.Uncovered;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,12 +20,22 @@ import org.apache.avro.generic.GenericDatumWriter;
 
 /**
  * The only code that deletes a file. It takes the files that hubs wrote or scheduled under another
- * seal, and that no snapshot has. It deletes none while one of the {@link OtherStates} needs any.
+ * seal, and that no snapshot has. It deletes none while one of the {@link OtherStates} or another
+ * table needs any.
  */
 final class Tidy {
   private static final String SCHEDULE = "expired.avro";
   private static final Pattern OWN =
       Pattern.compile("[0-9]+-[-0-9a-z]+\\.(parquet|avro|expired\\.avro)");
+
+  /** Nothing was deleted. The message says who needs the files, and the way on. */
+  static final class Needed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Needed(String why) {
+      super(new Uncovered(why));
+    }
+  }
 
   private Tidy() {}
 
@@ -41,7 +52,8 @@ final class Tidy {
     }
   }
 
-  static void run(SealedTable table, Shift shift) throws IOException, InterruptedException {
+  static void run(SealedTable table, Tables lake, Shift shift)
+      throws IOException, InterruptedException {
     List<String> schedules = new ArrayList<>();
     Set<String> going = new HashSet<>();
     for (String path : table.io().list(table.ownFolder())) {
@@ -55,19 +67,16 @@ final class Tidy {
         }
       }
     }
-    going.removeAll(inUse(table, shift));
+    Listing listing = Listing.of(table, shift.workers());
+    Set<String> kept = listing.reachedFrom(listing.snapshots);
+    going.removeAll(kept);
     if (!going.isEmpty()) {
-      OtherStates.requireNoneNeeds(going, table, shift.workers());
+      OtherStates.requireNoneNeeds(going, kept, table, shift.workers());
+      lake.requireNoneImported(going, table, shift.workers());
     }
     shift.requireLeave();
     table.io().delete(going);
     table.io().delete(schedules);
-  }
-
-  private static Set<String> inUse(SealedTable table, Shift shift)
-      throws IOException, InterruptedException {
-    Listing listing = Listing.of(table, shift.workers());
-    return listing.reachedFrom(listing.snapshots);
   }
 
   /** One that is cut short was never followed by its commit. One that has gone is done. */

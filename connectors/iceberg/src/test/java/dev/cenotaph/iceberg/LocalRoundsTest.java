@@ -203,8 +203,10 @@ class LocalRoundsTest extends RoundContract {
     assertThat(pay.filesWith("ann")).isEmpty();
   }
 
-  @Test
-  void aRestoreOfCatalogAndFilesIsReportedAndCleanedUnasked() throws Exception {
+  /** Files may be copied back into an empty folder, or over those that are there. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoreOfCatalogAndFilesIsReportedAndCleanedUnasked(boolean emptied) throws Exception {
     Twins pay = new Twins(lake, "pay");
     pay.append("ann", "bo");
     TestHub hub = lake.hub();
@@ -222,7 +224,7 @@ class LocalRoundsTest extends RoundContract {
     lake.catalog.pointers.putAll(pointers);
     assertThat(hub.turn().faults()).singleElement().asString().contains("is missing");
     try (var files = Files.walk(folder)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
+      for (Path file : files.filter(one -> emptied && Files.isRegularFile(one)).toList()) {
         Files.delete(file);
       }
     }
@@ -230,8 +232,17 @@ class LocalRoundsTest extends RoundContract {
       Files.write(file.getKey(), file.getValue());
     }
     TestHub restarted = lake.hub();
-    pay.assertClean(restarted.turn());
+    Job.Report report = restarted.turn();
+
     assertThat(restarted.everFound).as("reported before they were removed").containsExactly(ANN);
+    assertThat(pay.subjects()).containsExactly("bo");
+    if (!emptied) {
+      assertThat(report.clean()).isEqualTo(FencePoint.START);
+      pay.giveUpAsAdvised(report);
+      report = restarted.round();
+    }
+    pay.assertClean(report);
+    assertThat(pay.filesWith("ann")).isEmpty();
   }
 
   @Test

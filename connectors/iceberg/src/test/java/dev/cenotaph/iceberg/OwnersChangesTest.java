@@ -1,5 +1,6 @@
 package dev.cenotaph.iceberg;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -9,8 +10,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.Set;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
@@ -164,7 +166,7 @@ class OwnersChangesTest {
     assertThat(onOlder.clean()).isEqualTo(FencePoint.START);
 
     // Now the trial is the other state, and the owners give it up.
-    giveUpAsAdvised(lake.hub().round());
+    pay.giveUpAsAdvised(lake.hub().round());
     pay.assertClean(lake.hub().round());
     assertThat(pay.filesWith("ann")).isEmpty();
   }
@@ -177,7 +179,7 @@ class OwnersChangesTest {
       lake.catalog.pointers.putAll(older);
       lake.fence(subject);
 
-      giveUpAsAdvised(lake.hub().round());
+      pay.giveUpAsAdvised(lake.hub().round());
 
       pay.assertClean(lake.hub().round());
       assertThat(pay.filesWith(subject)).isEmpty();
@@ -204,14 +206,6 @@ class OwnersChangesTest {
     pay.assertClean(lake.hub().round());
   }
 
-  private void giveUpAsAdvised(Job.Report report) {
-    assertThat(report.faults()).hasSize(1);
-    var advice =
-        Pattern.compile("property (\\S+) to (\\d+)").matcher(report.faults().get(0).detail());
-    assertThat(advice.find()).as(report.faults().toString()).isTrue();
-    pay.table().updateProperties().set(advice.group(1), advice.group(2)).commit();
-  }
-
   @Test
   void filesGoAlthoughTheOwnersExpiredTheirSnapshotsDuringTheWait() throws Exception {
     lake.fence("stranger");
@@ -227,5 +221,69 @@ class OwnersChangesTest {
     pay.assertClean(lake.hub().turn());
 
     assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  @Test
+  void rowsWithNoGenerationGoOnceAnOperatorCallsThemOld() throws Exception {
+    pay.append("ann@3");
+    lake.fence("ann", "ann");
+    TestHub hub = lake.hub();
+    assertThat(hub.round().found()).containsOnlyKeys(new Job.Owner("ann", 1));
+
+    lake.calledOld = Set.of("ann");
+
+    pay.assertClean(hub.round());
+    assertThat(pay.subjects()).containsExactly("ann", "bo", "cy", "di");
+  }
+
+  /** As {@code add_files} does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileThatAnotherTableImportedStaysUntilThatTableHasItsOwn(boolean gc) throws Exception {
+    Twins copy = new Twins(lake, "copy", Map.of("gc.enabled", "" + gc));
+    TestHub hub = lake.hub();
+    lake.fence("di");
+    hub.round();
+    var rows = pay.rows("ann", "ed", "fay", "gus");
+    var files = Twins.write(pay.table(), rows);
+    for (Table table : List.of(pay.table(), copy.table())) {
+      var append = table.newAppend();
+      files.forEach(append::appendFile);
+      append.commit();
+    }
+    Twins.appending(pay.twin(), rows).commit();
+    Twins.appending(copy.twin(), rows).commit();
+    lake.fence("ann");
+
+    Job.Report report = hub.round();
+
+    copy.assertNoLoss();
+    assertThat(report.faults()).last().asString().contains("db.pay", "db.copy");
+    copy.compact();
+    copy.table().updateProperties().remove("gc.enabled").commit();
+    copy.table()
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .cleanExpiredFiles(false)
+        .commit();
+    report = hub.round();
+    copy.assertClean(report);
+    pay.assertClean(report);
+    assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  @Test
+  void aTagThatIsMadeAsItsSnapshotExpiresKeepsItsRows() throws Exception {
+    long old = pay.table().currentSnapshot().snapshotId();
+    lake.fence("ann");
+    lake.keepSnapshotsS = 3600;
+    lake.hub().round();
+    lake.keepSnapshotsS = 0;
+    lake.catalog.beforeSwap.set(
+        () -> pay.table().manageSnapshots().createTag("audit", old).commit());
+
+    lake.hub().turn();
+
+    expectedToFail("lake-11", () -> assertThat(pay.table().refs()).containsKey("audit"));
   }
 }

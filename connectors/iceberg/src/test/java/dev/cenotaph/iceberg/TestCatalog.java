@@ -18,9 +18,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.BaseMetastoreCatalog;
 import org.apache.iceberg.BaseMetastoreTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -58,6 +60,12 @@ final class TestCatalog extends BaseMetastoreCatalog {
   final Map<TableIdentifier, String> pointers = new ConcurrentHashMap<>();
 
   volatile Meddler meddler = (commit, handler) -> handler.call();
+
+  /** Runs once, when the next commit has written its metadata file and is yet to take effect. */
+  final AtomicReference<Runnable> beforeSwap = new AtomicReference<>(() -> {});
+
+  volatile boolean reusesNames;
+
   private final String warehouse;
   private final FileIO io;
   private final HttpServer server;
@@ -147,7 +155,9 @@ final class TestCatalog extends BaseMetastoreCatalog {
 
       @Override
       protected void doCommit(TableMetadata base, TableMetadata next) {
-        String file = writeNewMetadataIfRequired(base == null, next);
+        String file =
+            reusesNames ? overwrite(next) : writeNewMetadataIfRequired(base == null, next);
+        beforeSwap.getAndSet(() -> {}).run();
         pointers.compute(
             table,
             (name, now) -> {
@@ -156,6 +166,12 @@ final class TestCatalog extends BaseMetastoreCatalog {
               }
               return file;
             });
+      }
+
+      private String overwrite(TableMetadata next) {
+        String file = metadataFileLocation("v" + next.previousFiles().size() + ".metadata.json");
+        TableMetadataParser.overwrite(next, io.newOutputFile(file));
+        return file;
       }
 
       @Override

@@ -7,15 +7,24 @@ import dev.cenotaph.hub.connector.Fences;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Some fences. Each mention of a subject erases them, or reopens them if they are erased. */
 final class TestFences implements Fences {
   private final FencePoint point;
   private final Map<String, Long> generations = new HashMap<>();
 
-  TestFences(List<String> log) {
+  private final Set<String> calledOld;
+
+  TestFences(List<String> log, Set<String> calledOld) {
+    this.calledOld = calledOld;
     point = log.isEmpty() ? FencePoint.START : new FencePoint(log.size(), log.hashCode());
     log.forEach(subject -> generations.merge(subject, 2L, (old, first) -> old + 1));
+  }
+
+  @Override
+  public boolean calledOld(String subject) {
+    return calledOld.contains(subject);
   }
 
   @Override

@@ -60,14 +60,14 @@ final class TestHub implements Job, AutoCloseable {
 
   @Override
   public Fences confirmed() {
-    return new TestFences(List.copyOf(lake.log).subList(0, lake.confirmed.get()));
+    return new TestFences(List.copyOf(lake.log).subList(0, lake.confirmed.get()), lake.calledOld);
   }
 
   @Override
   public Optional<Fences> at(FencePoint point) {
     return Optional.of(List.copyOf(lake.log))
         .filter(log -> point.position() <= log.size())
-        .<Fences>map(log -> new TestFences(log.subList(0, (int) point.position())))
+        .<Fences>map(log -> new TestFences(log.subList(0, (int) point.position()), lake.calledOld))
         .filter(fences -> fences.point().equals(point));
   }
 

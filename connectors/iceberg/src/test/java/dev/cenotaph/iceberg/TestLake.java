@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -38,6 +39,7 @@ final class TestLake implements AutoCloseable {
   final AtomicInteger asked = new AtomicInteger();
   final AtomicInteger confirmed = new AtomicInteger();
   final Map<String, LakeSettings.Columns> covered = new HashMap<>();
+  Set<String> calledOld = Set.of();
   long keepSnapshotsS;
   private final S3Access s3;
   private final String folder;
@@ -66,7 +68,7 @@ final class TestLake implements AutoCloseable {
   }
 
   Fences fences() {
-    return new TestFences(List.copyOf(log));
+    return new TestFences(List.copyOf(log), calledOld);
   }
 
   TestHub hub() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -291,6 +292,14 @@ final class Twins {
             one ->
                 assertThat(all(IcebergGenerics.read(table).useSnapshot(one.snapshotId()).build()))
                     .allMatch(this::isLive));
+  }
+
+  void giveUpAsAdvised(Job.Report report) {
+    assertThat(report.faults()).hasSize(1);
+    var advice =
+        Pattern.compile("property (\\S+) to (\\d+)").matcher(report.faults().get(0).detail());
+    assertThat(advice.find()).as(report.faults().toString()).isTrue();
+    table().updateProperties().set(advice.group(1), advice.group(2)).commit();
   }
 
   List<String> files() {

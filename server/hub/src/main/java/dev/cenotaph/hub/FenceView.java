@@ -39,12 +39,21 @@ record FenceView(FenceLog log, FencePoint point, Hosting hosting, LongPredicate 
     if (generation > tombstone) {
       return tombstone == history.length + 1 ? Fate.DISPUTED : Fate.LIVE;
     }
-    // The point may lie between the erasure and a reopening that preceded the store's joining.
-    long through =
-        Math.max(point.position(), Math.max(hosting.getJoinedAt(), hosting.getRaisedAt()));
-    Erased latest = Erased.of(subject, log, through);
+    Erased latest = latest(subject);
     return latest.reopenedBefore(hosting) && !calledOld.test(latest.position())
         ? Fate.DISPUTED
         : Fate.DEAD;
+  }
+
+  @Override
+  public boolean calledOld(String subject) {
+    return of(subject, Generations.FIRST) == Fate.DEAD
+        && calledOld.test(latest(subject).position());
+  }
+
+  /** The point may lie between the erasure and a reopening that preceded the store's joining. */
+  private Erased latest(String subject) {
+    long joined = Math.max(hosting.getJoinedAt(), hosting.getRaisedAt());
+    return Erased.of(subject, log, Math.max(point.position(), joined));
   }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Ann was reopened before the store joined, and Bo after. Cy is erased. */
 class FenceViewTest {
+  private final Hosting hosting = Hosting.newBuilder().setJoinedAt(2).build();
   private final Set<Long> calledOld = new HashSet<>();
   @AutoClose private FenceLog log;
 
@@ -43,7 +44,6 @@ class FenceViewTest {
   }
 
   private Fences.Fate fate(long position, String subject, long generation) {
-    Hosting hosting = Hosting.newBuilder().setJoinedAt(2).build();
     Fences fences = new FenceView(log, FencePoint.at(position, log), hosting, calledOld::contains);
     byte[] bytes = ("." + subject + ".").getBytes(UTF_8);
     Fences.Fate fate = fences.of(subject, generation);
@@ -73,7 +73,11 @@ class FenceViewTest {
     advance(log, "ann");
     assertThat(fate(5, "ann", 1)).isEqualTo(DISPUTED);
     assertThat(fate(6, "ann", 1)).isEqualTo(DEAD);
+    Fences fences = new FenceView(log, FencePoint.at(5, log), hosting, calledOld::contains);
+    assertThat(fences.calledOld("ann")).isFalse();
     calledOld.add(1L);
+    assertThat(fences.calledOld("ann")).isTrue();
+    assertThat(fences.calledOld("stranger")).isFalse();
     assertThat(fate(5, "ann", 1)).isEqualTo(DEAD);
   }
 

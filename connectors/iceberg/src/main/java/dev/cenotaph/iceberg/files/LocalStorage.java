@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -92,9 +94,15 @@ public final class LocalStorage implements Storage {
 
   @Override
   public List<String> list(String folder) throws IOException {
-    return Files.notExists(Path.of(folder))
-        ? List.of()
-        : MoreFiles.listFiles(Path.of(folder)).stream().map(Path::toString).toList();
+    List<String> paths = new ArrayList<>();
+    try {
+      for (Path entry : MoreFiles.listFiles(Path.of(folder))) {
+        paths.addAll(Files.isDirectory(entry) ? list(entry.toString()) : List.of(entry.toString()));
+      }
+    } catch (NoSuchFileException none) {
+      return List.of();
+    }
+    return paths;
   }
 
   @Override

@@ -33,7 +33,7 @@ public interface Storage extends AutoCloseable {
 
   Sink create(String path) throws IOException;
 
-  /** The files in a folder, with those that were begun and never finished. */
+  /** The files in and below a folder, with those that were begun and never finished. */
   List<String> list(String folder) throws IOException;
 
   /** Durably deletes those of the files that exist. */

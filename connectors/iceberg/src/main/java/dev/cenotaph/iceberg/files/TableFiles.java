@@ -5,6 +5,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
@@ -60,12 +61,25 @@ public final class TableFiles implements FileIO {
   public String path(String file) {
     return storage
         .canonical(file)
-        .filter(path -> path.startsWith(folder + "/"))
+        .filter(this::owns)
         .orElseThrow(
             () ->
                 Uncovered.file(
                     file,
                     "lies outside the table's folder. Rewrite such files into it, and expire the snapshots that have them"));
+  }
+
+  public boolean owns(String path) {
+    return path.startsWith(folder + "/");
+  }
+
+  /** As {@link #path}, for a file that may lie anywhere and is only compared with others. */
+  public String spelling(String file) {
+    return storage.canonical(file).orElse(file);
+  }
+
+  public List<String> listAll() throws IOException {
+    return storage.list(folder);
   }
 
   public List<String> list(String subfolder) throws IOException {
@@ -127,7 +141,13 @@ public final class TableFiles implements FileIO {
 
     @Override
     public boolean exists() {
-      throw new UnsupportedOperationException("A read tells whether a file exists");
+      try {
+        return storage.length(path) >= 0;
+      } catch (NoSuchFileException missing) {
+        return false;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

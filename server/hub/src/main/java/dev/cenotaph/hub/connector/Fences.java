@@ -20,4 +20,7 @@ public interface Fences {
 
   /** The same, for an id in UTF-8. It makes no string unless the id may have a fence. */
   Fate of(byte[] bytes, int from, int length, long generation);
+
+  /** Whether an operator has said that the rows which this subject brought are all old. */
+  boolean calledOld(String subject);
 }

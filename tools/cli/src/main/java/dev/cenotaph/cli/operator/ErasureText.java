@@ -130,7 +130,7 @@ final class ErasureText {
   private static String rowsRemoved(JsonNode progress) {
     boolean lowerBound =
         progress.hasNonNull("verified_at") && !progress.path("count_exact").asBoolean();
-    return (lowerBound ? "at least " : "") + progress.path("rows_removed").asLong();
+    return CertificateWords.rowsRemoved(progress.path("rows_removed").asLong(), !lowerBound);
   }
 
   private static String lapses(JsonNode progress) {

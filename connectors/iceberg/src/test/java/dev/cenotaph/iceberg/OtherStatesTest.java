@@ -1,0 +1,213 @@
+package dev.cenotaph.iceberg;
+
+import static dev.cenotaph.core.KnownBug.expectedToFail;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.hub.connector.FencePoint;
+import dev.cenotaph.hub.connector.Job;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Metadata files that plain use leaves hold nothing up, and those that a restore leaves do. */
+class OtherStatesTest {
+  private static final Pattern TIME =
+      Pattern.compile("(?<=(?:last-updated|timestamp)-ms\":)[0-9]+");
+
+  @TempDir Path folder;
+  private TestLake lake;
+  private Twins pay;
+
+  @BeforeEach
+  void open() throws IOException {
+    lake = new TestLake(folder);
+    pay = new Twins(lake, "pay", Map.of("commit.retry.num-retries", "0"));
+    pay.append("ann", "bo", "cy", "di");
+    lake.fence("ann");
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    lake.close();
+  }
+
+  /** Every state so far was written that much earlier, and all at the same moment. */
+  private void pass(Duration time) throws IOException {
+    long then = System.currentTimeMillis() - time.toMillis();
+    try (var files = Files.list(folder.resolve("pay/metadata"))) {
+      for (Path file : files.filter(one -> one.toString().endsWith(".json")).toList()) {
+        Files.writeString(file, TIME.matcher(Files.readString(file)).replaceAll("" + then));
+      }
+    }
+  }
+
+  private void loses(Runnable commit) {
+    lake.catalog.beforeSwap.set(() -> pay.append("fay"));
+    assertThatThrownBy(commit::run).isInstanceOf(CommitFailedException.class);
+  }
+
+  /** As PyIceberg does, which neither retries nor deletes what it wrote. */
+  private void loseAnAppendAndLeaveItsFiles() {
+    TableOperations catalog = ((HasTableOperations) pay.table()).operations();
+    TableMetadata base = catalog.current();
+    var snapshot = Twins.appending(pay.table(), pay.rows("ed")).apply();
+    var next = TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "main").build();
+    loses(() -> catalog.commit(base, next));
+  }
+
+  private void assertARoundCleans() throws Exception {
+    pay.assertClean(lake.hub().round());
+    assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  @Test
+  void failedCommitsThatLeftNoRowsHoldNothingUp() throws Exception {
+    loses(() -> Twins.appending(pay.table(), pay.rows("ed")).commit());
+    loses(() -> pay.table().updateProperties().set("comment", "Payments").commit());
+    pass(Duration.ZERO);
+
+    assertARoundCleans();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedAppendThatLeftItsFilesIsGivenUpAfterAnHour(boolean logIsCut) throws Exception {
+    if (logIsCut) {
+      keepTwoMetadataFiles();
+    }
+    loseAnAppendAndLeaveItsFiles();
+    pass(Duration.ofMinutes(61));
+
+    assertARoundCleans();
+  }
+
+  /** Until then it may be the only commit that a quick restore has undone. */
+  @Test
+  void aFailedAppendThatLeftItsFilesIsKeptAtFirst() throws Exception {
+    loseAnAppendAndLeaveItsFiles();
+    pass(Duration.ofMinutes(1));
+
+    Job.Report report = lake.hub().round();
+
+    assertThat(report.faults()).singleElement().asString().contains("within an hour");
+    assertThat(report.clean()).isEqualTo(FencePoint.START);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneCommitThatARestoreUndidIsKeptForGood(boolean hasRows) throws Exception {
+    var older = Map.copyOf(lake.catalog.pointers);
+    if (hasRows) {
+      pay.append("ed");
+    } else {
+      pay.table().updateProperties().set("comment", "Payments").commit();
+    }
+    var newer = Map.copyOf(lake.catalog.pointers);
+    lake.catalog.pointers.putAll(older);
+    pass(Duration.ofDays(9));
+
+    assertThat(lake.hub().round().faults()).hasSize(1);
+
+    lake.catalog.pointers.putAll(newer);
+    pay.assertNoLoss();
+  }
+
+  @Test
+  void lateRowsAreFoundAndRewrittenWhileFilesMustStay() throws Exception {
+    TestHub hub = lake.hub();
+    pay.assertClean(hub.round());
+    var older = Map.copyOf(lake.catalog.pointers);
+    pay.append("ed");
+    lake.catalog.pointers.putAll(older);
+    lake.fence("bo");
+    assertThat(hub.round().faults()).hasSize(1);
+
+    pay.append("ann");
+    hub.round();
+
+    assertThat(hub.everFound).containsExactly(new Job.Owner("ann", 1));
+    assertThat(pay.subjects()).containsExactly("cy", "di");
+    assertThat(lake.confirmed).hasValue(1);
+  }
+
+  private void keepTwoMetadataFiles() {
+    pay.table()
+        .updateProperties()
+        .set("write.metadata.delete-after-commit.enabled", "true")
+        .set("write.metadata.previous-versions-max", "2")
+        .commit();
+  }
+
+  @Test
+  void statesFromBeforeTheOwnersBeganToDeleteThemHoldNothingUp() throws Exception {
+    pay.table().updateProperties().set("write.metadata.previous-versions-max", "2").commit();
+    for (int i = 0; i < 4; i++) {
+      pay.append("ed");
+    }
+    keepTwoMetadataFiles();
+
+    assertARoundCleans();
+  }
+
+  @Test
+  void aCatalogThatReusesItsFilesNamesIsRefusedUntilTheOwnersGiveUpOtherStates() throws Exception {
+    lake.catalog.reusesNames = true;
+    pay.append("ed");
+    var files = pay.files();
+
+    assertThatThrownBy(new Lake(lake.settings())::check).hasMessageContainingAll("db.pay", "reuse");
+    Job.Report report = lake.hub().round();
+
+    assertThat(pay.files()).isEqualTo(files);
+    pay.giveUpAsAdvised(report);
+    assertARoundCleans();
+  }
+
+  /** Tries an older catalog for a round, after the table's metadata has moved to a folder. */
+  private void tryACatalogFromBeforeAMoveTo(String elsewhere) throws Exception {
+    var older = Map.copyOf(lake.catalog.pointers);
+    pay.table().updateProperties().set("write.metadata.path", elsewhere).commit();
+    pay.append("ed");
+    var newer = Map.copyOf(lake.catalog.pointers);
+    lake.catalog.pointers.putAll(older);
+    lake.hub().round();
+    lake.catalog.pointers.putAll(newer);
+  }
+
+  @Test
+  void aNewerStateThatMovedItsMetadataIsKept() throws Exception {
+    tryACatalogFromBeforeAMoveTo(pay.table().location() + "/moved");
+
+    pay.assertNoLoss();
+  }
+
+  @Test
+  void aNewerStateThatLeftTheTablesFolderIsKept() throws Exception {
+    tryACatalogFromBeforeAMoveTo("file:" + folder.resolve("elsewhere"));
+
+    expectedToFail("lake-12", () -> assertThatCode(pay::assertNoLoss).doesNotThrowAnyException());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"format-version\":2,\"table-"})
+  void aFileThatTheCatalogNeverFinishedHoldsNothingUp(String text) throws Exception {
+    Files.writeString(folder.resolve("pay/metadata/00002-cut.metadata.json"), text);
+
+    assertARoundCleans();
+  }
+}
