@@ -8,7 +8,7 @@ so a bug loses live data. The design therefore has two aims: never lose a live r
 ## Two rules for safety
 
 1. **Every file that a hub writes is named for the seal, and every commit requires that seal.** The seal is an empty snapshot at the head of the branch `cenotaph`. Once it has moved, such a file is in the table or never will be.
-2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under another seal that no snapshot has. It deletes none while [another state of the table](bugs/iceberg-1-owners-changes-around-a-round.md) needs any.
+2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under another seal that no snapshot has. It deletes none while [another state of the table](bugs/iceberg-1-owners-changes-around-a-round.md) or [another table](bugs/iceberg-2-files-that-others-need.md) needs any.
 
 A crash, a paused hub, a second hub and a lost answer then need no code of their own. The list of expired files is one more such file, so it needs no pointer from the seal.
 A commit proxy can use the same seal: it adds the same requirement to other writers' commits.
@@ -36,7 +36,7 @@ and its memory is that of one column chunk. The least that any copy must do is t
 | Finding and rewriting | 7.9 MB | 12.4 MB | 16.3 MB |
 | Counting | 94 MB | 233 MB | 213 MB |
 
-A second run gave 9.7, 15.6 and 18.5 MB. In its profile the search took a tenth of the Java time. Most went to writing values, above all to comparing strings for statistics and dictionaries.
+A later run gave 6.6, 16.6 and 19.0 MB, and another 9.7, 15.6 and 18.5. In that one's profile the search took a tenth of the Java time. Most went to writing values, above all to comparing strings for statistics and dictionaries.
 Copying dictionary ids in place of values would be the next step, and was not tried.
 
 On a real hub, with SeaweedFS and a load of about 100, one whole round of 221 MB in 9 million rows took 9.8 s and 24 s of CPU. That is 9 MB a second for the search, the copy, the count and S3 together. The hub peaked at 1.7 GB.
@@ -67,4 +67,13 @@ The count uses Parquet's column reader, and the search uses Iceberg's reader. Sh
 
 ## The commit proxy
 
-It is not built. It rewrites other writers' commits, so it waits until a tester has found no loss in the rounds.
+It is not built. It rewrites other writers' commits, so it may start only once a tester has found no loss in the rounds. The second review [found two new losses and a false "settled"](bugs/iceberg-2-files-that-others-need.md), whose fixes nobody else has tried.
+None was in the copying of rows or in the commits. All lay in deciding which files may go, which is where the next review should look.
+
+This is the sketch, for an estimated 700 to 900 lines:
+
+1. Forward each call through `BackgroundStore.serve`, with the caller's token.
+2. At a commit, pass a barrier, and judge the new files with `RowFences`.
+3. Copy the dirty ones with `FileCopy`, and rebuild the manifests.
+4. Require the seal, and refuse updates that are unknown.
+5. Leave the originals to `Tidy`, which stays the only code that deletes.

@@ -18,7 +18,7 @@ The storage has the evidence, since every commit leaves a metadata file that nam
 If that line's last state needs a file that is due to go, nothing is deleted until the owners give it up. The list of seals is gone.
 
 A commit that lost a race leaves such a file too, in some catalogs. It is passed over if its snapshot id appears in the next 20 states, which proves a retry. Its age proves nothing, so any other is asked about.
-The rule needs the newer state's metadata file to survive. A catalog that reuses file names, as `v7.metadata.json`, overwrites it. That is lake-7, which is open and has no test.
+The rule needs the newer state's metadata file to survive. A catalog that reuses file names, as `v7.metadata.json`, overwrites it. That is lake-7. [The next review](iceberg-2-files-that-others-need.md) closed it, and replaced the rule for lost races.
 
 ## lake-6: which generation a row has
 

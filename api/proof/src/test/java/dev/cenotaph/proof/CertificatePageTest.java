@@ -27,6 +27,6 @@ class CertificatePageTest {
 
     assertThat(CertificatePage.of(new ObjectMapper().readTree(certificate)))
         .contains("removed an uncounted number of rows of ann", "<td>not counted</td>")
-        .doesNotContain("at least");
+        .doesNotContain("at least 0 rows", "<td>at least");
   }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.iceberg;
 
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Iterables;
 import dev.cenotaph.hub.connector.FencePoint;
@@ -270,6 +271,21 @@ class OwnersChangesTest {
     copy.assertClean(report);
     pay.assertClean(report);
     assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  @Test
+  void aTableOutsideTheSettingsKeepsTheFilesThatItImported() throws Exception {
+    Twins copy = new Twins(lake, "copy");
+    lake.covered.remove(copy.name);
+    var append = copy.table().newAppend();
+    Twins.all(pay.table().newScan().planFiles()).forEach(task -> append.appendFile(task.file()));
+    append.commit();
+    assertThat(copy.subjects()).hasSize(4);
+    lake.fence("ann");
+
+    lake.hub().round();
+
+    expectedToFail("lake-13", () -> assertThatCode(copy::subjects).doesNotThrowAnyException());
   }
 
   @Test
