@@ -41,7 +41,7 @@ Services, Kafka and Iceberg:
 - Kafka's `poll` waits for the gate between fetches, and keeps only about half of its ungated rate in batches of 5,000, and a fifth in batches of 500.
 - The TypeScript library could go back after a log is cut, which would close kafka-5. `Trimmer` could wait for unnamed groups that have live members.
 - An agent's heartbeat shares its control connection. Under heavy load it stalled for 850 ms at a start, and the standby took over.
-- An Iceberg delete file is read once for each data file that is rewritten, and one table's long rewrite delays the others' counts. Certificates say that the lake removed "at least 0" rows.
+- An Iceberg delete file is read once for each data file that is rewritten, and one table's long rewrite delays the others' counts. A lake does not count the rows that it removes.
 - A hub takes only a fixed bearer token for an Iceberg catalog, and replacing it makes the hub count every table again.
 
 ## After the fixes of 0.6.0
