@@ -128,7 +128,7 @@ final class OtherStates {
     List<Version> versions = new ArrayList<>(List.of(new Version(file, state.lastUpdatedMillis())));
     unplaced.remove(file);
     for (List<Version> earlier = before(state); !earlier.isEmpty(); ) {
-      String oldest = Iterables.getLast(earlier).path;
+      String oldest = earlier.get(earlier.size() - 1).path;
       boolean goesOn = unplaced.contains(oldest);
       versions.addAll(earlier);
       earlier.forEach(one -> unplaced.remove(one.path));
@@ -154,7 +154,7 @@ final class OtherStates {
     long at = state.lastUpdatedMillis();
     String parent = before(state).stream().map(Version::path).findFirst().orElse("");
     int fork = Iterables.indexOf(line, one -> one.path.equals(parent));
-    boolean cutOff = at < Iterables.getLast(line).atMs;
+    boolean cutOff = at < line.get(line.size() - 1).atMs;
     if (fork <= 0 && !cutOff) {
       return false;
     }
