@@ -32,12 +32,16 @@ import org.jspecify.annotations.Nullable;
  * Commits changes through the fence group. A change goes at once if there is room in flight, and
  * otherwise shares a command with others that arrived meanwhile. Erasures queue apart from the
  * rest, so that a node's start or receipt passes a flood of them. Changes of shards pass both, and
- * have a place in flight of their own, because writes wait for them.
+ * have a place in flight of their own, because writes wait for them. Receipts may wait for others
+ * ({@link ReceiptPace}).
  */
 final class Proposer {
   private static final int COMMANDS_IN_FLIGHT = 2;
   private static final int CHANGE_BYTES = 2 << 20;
   private static final int QUEUE_BYTES = 32 << 20;
+
+  /** So many bytes of receipts cost more to apply than their command does to commit. */
+  private static final int WORTHWHILE_BYTES = 16 << 10;
 
   /**
    * Room for about 4,000 subjects, or 500 calls with one each. A busy leader must apply what every
@@ -79,6 +83,7 @@ final class Proposer {
   private final Lane others = new Lane("changes", OTHER_BYTES_IN_FLIGHT);
   private final Lane shards = new Lane("changes of shards", SHARD_BYTES_IN_FLIGHT);
   private final RandomGenerator markIds;
+  private final ReceiptPace pace;
   private int inFlight;
   private long committedMark;
 
@@ -91,6 +96,7 @@ final class Proposer {
     this.applied = applied;
     this.loop = loop;
     this.group = group;
+    pace = new ReceiptPace(loop, this::send);
     // Seeded by the clocks, so that a simulation repeats. An id need only differ from a lost one.
     markIds = new SplittableRandom(Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos());
   }
@@ -135,7 +141,9 @@ final class Proposer {
     if (inFlight <= COMMANDS_IN_FLIGHT) {
       shards.fill(batch);
     }
-    if (batch.isEmpty() && inFlight < COMMANDS_IN_FLIGHT) {
+    if (batch.isEmpty()
+        && inFlight < COMMANDS_IN_FLIGHT
+        && (!hasOnlyFewReceipts() || pace.allows())) {
       others.fill(batch);
       erasures.fill(batch);
     }
@@ -154,6 +162,17 @@ final class Proposer {
     group
         .submit(command.build().toByteString())
         .whenComplete((answer, failure) -> loop.execute(() -> finish(sent, answer, failure)));
+  }
+
+  private boolean hasOnlyFewReceipts() {
+    int bytes = 0;
+    for (Proposal next : others.queue) {
+      bytes += cost(next.change);
+      if (!next.change.hasReceipt() || bytes >= WORTHWHILE_BYTES) {
+        return false;
+      }
+    }
+    return bytes > 0 && erasures.queue.isEmpty();
   }
 
   private void finish(Sent sent, ByteString encoded, @Nullable Throwable failure) {

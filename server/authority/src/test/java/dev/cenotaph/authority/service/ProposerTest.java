@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.time.Duration;
@@ -76,6 +77,27 @@ class ProposerTest {
     loop.pass(Duration.ofSeconds(1));
 
     assertThat(leader.vouchedFor).containsExactly(0L, 1L, 0L);
+  }
+
+  @Test
+  void aSteadyFlowOfReceiptsSharesCommandsAndAStartWaitsForNone() {
+    Change receipt = Change.newBuilder().setReceipt(Receipt.getDefaultInstance()).build();
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      calls.add(nodes.get(0).propose(receipt));
+      loop.pass(Duration.ofMillis(3));
+      if (i < 16) {
+        assertThat(calls).allMatch(CompletableFuture::isDone);
+      }
+    }
+    assertThat(calls.subList(0, 990)).allMatch(CompletableFuture::isDone);
+    assertThat(leader.vouchedFor.size()).isLessThan(140);
+
+    calls.add(nodes.get(0).propose(receipt));
+    calls.add(nodes.get(0).propose(START));
+    loop.pass(Duration.ofMillis(3));
+
+    assertThat(calls).allMatch(CompletableFuture::isDone);
   }
 
   @Test
