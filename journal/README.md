@@ -186,6 +186,7 @@ describes the product as it is.
 - [A large value goes to the followers ahead of its frame](uploads-ahead.md)
 - [Background threads on idle cores](idle-threads.md)
 - [Where the fixed CPU cost goes](fixed-cpu-cost.md)
+- [The floor of a warm second](warm-floor.md)
 - [A node is one participant](one-participant.md)
 - [One barrier for a node, and no relays](one-barrier-for-a-node.md)
 - [One sync for a node](one-sync-for-a-node.md)

@@ -56,6 +56,8 @@ The host was short of CPU during the first pair of "before" runs. In the other t
 against 0.2 to 0.3 in the "after" runs. Whether that was chance, or fewer syncs keeping the disk under some limit, is not known,
 so those rows do not show a thirtyfold gain.
 
+The lanes have since gone, and the limits are lower: see [the floor of a warm second](warm-floor.md).
+
 At 200,000/s this trades 12% more CPU for 3 ms at the median and 3.5 in the tail. It meets neither goal. Latency was chosen,
 because the CPU is spent only while there is some to spare. A linger of 4 ms or 16 moves a client either way.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With three copies, `main.json` runs 40 JVMs on 32 cores. A write passes about ten threads in turn, and each may wake to find its core taken by a compiler, an engine or a flush.
-[Earlier trials](three-copies-tail.md#thread-priorities-which-were-not-kept) halved the tail by putting those threads in Linux's `SCHED_IDLE` class, whose cores count as free when another thread wakes. `nice` did nothing.
+[Earlier trials](three-copies-tail.md#thread-priorities-which-were-not-kept) halved the tail by putting those threads in Linux's `SCHED_IDLE` class, whose cores count as free when another thread wakes. `nice` did nothing then, and [a little later on](warm-floor.md).
 
 It was left out because it is unsafe. A JVM pauses only once all its threads have had a core, and an idle thread gets three thousandths of a busy one. So one starved thread stops a node for over a second, which is a takeover.
 
