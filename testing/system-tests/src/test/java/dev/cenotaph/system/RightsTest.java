@@ -100,7 +100,6 @@ class RightsTest {
           """
           FenceCopy/Read: authority-1
           FenceCopy/ReadMirror: authority-1
-          Participation/Barrier: copy-0 notes-0
           Replication/Donate: copy-0
           Replication/Follow: copy-0
           Replication/Inquire: copy-0

@@ -86,7 +86,11 @@ public record NodeConfig(
     this(format, name, cluster, bind, token, grants, tls, folders, webhooks, null, null, null);
   }
 
-  /** With no archive or zone. */
+  /**
+   * @deprecated The relay is ignored.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester")
   public NodeConfig(
       int format,
       String name,
@@ -97,8 +101,62 @@ public record NodeConfig(
       @Nullable Tls tls,
       @Nullable Folders folders,
       List<Webhook> webhooks,
+      @Nullable String relay) {
+    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, null, null, null);
+  }
+
+  /**
+   * @deprecated The relay is ignored.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester")
+  public NodeConfig(
+      int format,
+      String name,
+      ClusterMap cluster,
+      String bind,
+      String token,
+      List<Grant> grants,
+      @Nullable Tls tls,
+      @Nullable Folders folders,
+      List<Webhook> webhooks,
+      @Nullable String relay,
       @Nullable String sealKey) {
     this(format, name, cluster, bind, token, grants, tls, folders, webhooks, sealKey, null, null);
+  }
+
+  /**
+   * @deprecated The relay is ignored.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester")
+  public NodeConfig(
+      int format,
+      String name,
+      ClusterMap cluster,
+      String bind,
+      String token,
+      List<Grant> grants,
+      @Nullable Tls tls,
+      @Nullable Folders folders,
+      List<Webhook> webhooks,
+      @Nullable String relay,
+      @Nullable String sealKey,
+      @Nullable ArchiveSettings archive,
+      @Nullable String zone) {
+    this(
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, sealKey, archive, zone);
+  }
+
+  /**
+   * Always null.
+   *
+   * @deprecated There are no relays any more.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester")
+  public @Nullable String relay() {
+    return null;
   }
 
   public NodeConfig withSealKey(String key) {

@@ -156,16 +156,16 @@ class SurvivingTokensTest {
   void theConfigurationsKeyTellsTrueRevocationsIfNoDiskHasOne() throws IOException {
     NodeConfig founded =
         new NodeConfig(
-            1,
-            config.name(),
-            config.cluster(),
-            config.bind(),
-            "",
-            config.grants(),
-            null,
-            null,
-            List.of(),
-            "secret");
+                1,
+                config.name(),
+                config.cluster(),
+                config.bind(),
+                "",
+                config.grants(),
+                null,
+                null,
+                List.of())
+            .withSealKey("secret");
     List.of("dpo", "leaver", "third").forEach(this::create);
     List<Image> images = found.backup(history).images;
     history.control(SealKey.configured(founded).adoption().getControlBuilder());
