@@ -42,8 +42,8 @@ class TakeoverTest extends ShardScript {
     partFromAuthority(a, FOR_GOOD);
 
     for (int spell = 0; spell < 8; spell++) {
-      List.of(b, c).forEach(follower -> partFromAuthority(follower, Duration.ofMillis(1000)));
-      world.pass(Duration.ofMillis(2000));
+      List.of(b, c).forEach(follower -> partFromAuthority(follower, Duration.ofSeconds(1)));
+      world.pass(Duration.ofSeconds(2));
     }
 
     assertThat(shard.state().getEpoch()).isEqualTo(epoch);
