@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.barriers;
 
-import com.google.common.primitives.Bytes;
 import dev.cenotaph.authority.rpc.v1.HeardCommits;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.stores.CopyId;
@@ -13,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +37,10 @@ public final class CommitFile implements AutoCloseable {
   private static final Duration LATE_WRITE_AFTER = Duration.ofMillis(100);
   private static final int SECTOR_BYTES = 512;
   private static final int SECTORS_PER_PAGE = 8;
+  private static final int PAGE_BYTES = SECTORS_PER_PAGE * SECTOR_BYTES;
+
+  /** Pages that are added one by one lie apart on the disk, and each takes a request. */
+  private static final int GROWTH_BYTES = 16 * PAGE_BYTES;
 
   /** Writing so many unchanged pages takes a disk less time than another request does. */
   private static final int MOST_PAGES_BRIDGED = 4;
@@ -77,8 +81,8 @@ public final class CommitFile implements AutoCloseable {
     writeSoon = Replica.coalesced(writes, this::write);
     int sectorsAtStart = Math.toIntExact(file.size() / SECTOR_BYTES);
     image = file.read(0, sectorsAtStart * SECTOR_BYTES);
-    for (; nextSector < sectorsAtStart; nextSector++) {
-      load(sector(nextSector));
+    for (int number = 0; number < sectorsAtStart; number++) {
+      load(number);
     }
   }
 
@@ -86,12 +90,14 @@ public final class CommitFile implements AutoCloseable {
     return ByteBuffer.wrap(image).slice(number * SECTOR_BYTES, SECTOR_BYTES);
   }
 
-  private void load(ByteBuffer sector) {
+  private void load(int number) {
+    ByteBuffer sector = sector(number);
     if (sector.getInt(0) == checksum(sector)) {
       HeardCommits heard =
           Io.call(() -> HeardCommits.parseFrom(sector.slice(RECORD_AT, sector.getInt(LENGTH_AT))));
       atStart.add(heard);
-      sectors.put(CopyId.of(heard.getFrom()), nextSector);
+      sectors.put(CopyId.of(heard.getFrom()), number);
+      nextSector = number + 1;
     }
   }
 
@@ -169,13 +175,16 @@ public final class CommitFile implements AutoCloseable {
   private void writeSectors(Map<CopyId, HeardCommits> batch) {
     BitSet pages = new BitSet();
     batch.forEach((copy, heard) -> pages.set(encode(copy, heard) / SECTORS_PER_PAGE));
+    if (file.size() < image.length) {
+      pages.set(Math.toIntExact(file.size() / PAGE_BYTES), image.length / PAGE_BYTES);
+    }
     for (int page = pages.nextSetBit(0), end; page >= 0; page = pages.nextSetBit(end)) {
       end = page + 1;
       for (int next; (next = pages.nextSetBit(end)) >= 0 && next - end <= MOST_PAGES_BRIDGED; ) {
         end = next + 1;
       }
-      int from = page * SECTORS_PER_PAGE * SECTOR_BYTES;
-      int to = Math.min(end * SECTORS_PER_PAGE, nextSector) * SECTOR_BYTES;
+      int from = page * PAGE_BYTES;
+      int to = Math.min(end * PAGE_BYTES, image.length);
       file.write(ByteBuffer.wrap(image).slice(from, to - from), from);
     }
   }
@@ -183,7 +192,9 @@ public final class CommitFile implements AutoCloseable {
   /** Returns the number of the copy's sector. */
   private int encode(CopyId copy, HeardCommits heard) {
     int number = sectors.computeIfAbsent(copy, first -> nextSector++);
-    image = Bytes.ensureCapacity(image, nextSector * SECTOR_BYTES, image.length);
+    if (image.length < nextSector * SECTOR_BYTES) {
+      image = Arrays.copyOf(image, (image.length / GROWTH_BYTES + 1) * GROWTH_BYTES);
+    }
     byte[] record = heard.toByteArray();
     ByteBuffer sector = sector(number).put(0, new byte[SECTOR_BYTES]);
     sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));
