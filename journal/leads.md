@@ -16,11 +16,10 @@ The write path:
 - In memory, with eleven idle cores, a quiet second's p99 is 20 to 25 ms. The first five measured seconds are three to six times worse, on cold code. Either alone breaks the gate.
 - The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.
 - Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
-- A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it. [Values written once](values-written-once.md) has the steps left to one way of replicating.
+- A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it.
 - A short run with a purge every 20 s had four takeovers. The servers' CPU is 15% higher than before these steps, and reads are slower.
-- By reading, `SegmentIndex.cutAt` and `cutBack` can truncate a lent segment, after damage in its last frames or a loss beyond the fault model. That copy's reads and purges would then fail, and a blob backup can share the file.
-- The kernel writes pages that `WriteBehind` is holding back once they are 30 s old, in one burst.
-- A copy of three whose rows are damaged waits for an operator, though it could rebuild itself as it does for a damaged log.
+- A bad block in one of RocksDB's own files fails the merge that meets it, and the process then ended in one test. Whether the copy mends itself between such restarts was not tried.
+- `SalvageTest` once ended its JVM with status 70 on a loaded machine, and logged no cause. It passed the next 14 times.
 - JDK 25 without its ahead-of-time cache was no quicker in one run. The cache was not tried.
 - The bench excuses the failed writes of a shard with two copies down, and says nothing of them. Its report should count those too.
 

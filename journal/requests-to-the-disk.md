@@ -58,7 +58,34 @@ A shard's copies have equal logs, so they filled their next 8 MiB at the same mo
 
 ## Results
 
-The figures are single runs, so they choose what to build and prove no capacity.
+These are single runs of `main.json` with three copies at 100,000 writes/s, with a million rows beforehand and no large subject. They choose what to build, and prove no capacity.
+
+| Quiet machine | p50, ms | p99, ms | A log's sync: p50, p99 | Device busy |
+|---|--:|--:|--:|--:|
+| None of the changes | 11.5 | 51 | | |
+| Zeros in steps for every log, and 48 ms | 10.8 | 38.6 | 0.68, 4.5 | 80% |
+| All of the table above, with the four settings below in turn | 11.6 | **24.7** | | |
+| While it had the defaults | | 18 to 25 by second | 1.04, 3.6 | 69% |
+| While the third copy waited 100 ms | | 18 to 27 | 1.06, 3.8 | 66% |
+| While busy logs had zeros too | | 17 to 28 | 0.93, 3.4 | 73% |
+| While it had both | | 17 to 27 | 0.84, 3.3 | 81% |
+
+The first row is from another trial, which tried settings of the beat in turn, and had 36 ms with the defaults. The commit, the beat of passes and the members' rests were not timed apart.
+In the last run the first two measured seconds had 69 and 33 ms, on cold code. Runs whose host took three cores or more had 131 and 338 ms, before and after the first changes.
+
+**Zeros for busy logs lost.** They made each sync quicker, but the logs then synced more often, the p99 stayed, and a write cost about 500 bytes more. A longer wait for the third copy gained nothing.
+
+That run showed two costs of the changes themselves:
+
+- The members made half as many syncs, but 2.5 requests for the data of each. Their file had grown a page at a time, and its five pages lay in five places. It now grows by 64 KiB, which `filefrag` shows as one extent. That was not timed.
+- Receipts no longer arrive together, so Raft's syncs rose from 390 a second to 680.
+
+## What is left
+
+The device is still two thirds busy, and about two thirds of its requests are the logs'. On this machine each copy is a process, so only a slower beat would thin those. A node with many shards [shares one sync](one-sync-for-a-node.md).
+The bytes were hardly changed, and the goal of 1,300 a write is still missed. At 100,000 writes/s the fixed costs make it about 1,800.
+
+The disk's budget was not timed on and off. Bulk work had 4 to 5% of the device in these traces, and none of it was near the slow syncs. In a list of threads by CPU, its own were too small to show, so it is not the 15% that the CPU had risen by. It stays for purges, seeds and backups.
 
 ## Wrong guesses
 

@@ -91,7 +91,7 @@ class LeaderTest {
     pass(3);
     assertThat(sentThrough).doesNotContainEntry("c", 5L);
 
-    pass(12);
+    pass(44);
 
     assertThat(sentThrough).containsEntry("c", 5L);
   }
