@@ -12,7 +12,7 @@ They did not try replicas, search, moves, power loss or old disks with borrowed 
 The write path:
 
 - At full size a write mostly [waits for the authority](three-zones.md#where-the-time-goes). Six takeovers in that run had no fault, and were not traced.
-- [One beat for all nodes](warm-floor.md) has not been timed across zones, where a member gets every node's round at once. Replicas' reads still cost a barrier each, and a member's one `frames` thread is 40% busy.
+- [One beat for all nodes](warm-floor.md) has not been compared with lanes above 100,000 writes/s, nor across zones, where a member gets every node's round at once. Replicas' reads still cost a barrier each, and a member's one `frames` thread is 40% busy.
 - In memory, with eleven idle cores, a quiet second's p99 is 20 to 25 ms. The first measured second and the large subject's are [still the worst](bad-seconds.md).
 - A primary allocates about 2 KB a write, and a third of that is copies of messages (`Frame`, `FrameBuilder`). Cutting it would thin out its pauses. The simulation does not cover [forwarded uploads](uploads-ahead.md).
 - The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.

@@ -4,7 +4,7 @@
 
 With three copies, folders in memory and nine idle cores, 200,000 writes/s had a p50 of 10 ms and a warm second's p99 of 18 to 29. That left the disk no room within the gate of 25 ms.
 The goals were 6 and 14 ms, 50 CPU-s a million writes, and 600,000 writes/s in memory. **All four are missed.** In memory a warm second now has a p50 of about 9 ms and a p99 of about 20.
-On the disk at 100,000 writes/s, its p99 went from 25 to about 23, and bad seconds became rarer. The servers' CPU did not measurably change.
+On the disk at 100,000 writes/s, its p99 went from 25 to about 23. The servers' CPU did not measurably change, and 400,000 and 600,000 writes/s were not run.
 
 ## What is sent, and who wakes
 
@@ -114,6 +114,17 @@ With 17 nodes on eight full cores, the slice and nice 10 took the p99 from 27 ms
 - **The beat halves only while a node answers within 3.6 ms**, and returns above 4.4. At the old limits some clients halved it and some did not, which is most of the first table's first 0.9 cores.
 - **The warden ranks threads** (`ThreadRanks`), with the slice and nice 5. Unlike the trial it names the threads to lower, so Raft, HTTP and heartbeats stay ordinary. Only a crowded local cluster has a warden.
 - **A steady flow of receipts is committed every 30 ms** (`ReceiptPace`). That adds up to 30 ms to a completion, and nothing to an erasure that comes alone on an idle cluster.
+
+### What is not known
+
+A run on the disk at 200,000 writes/s was to time the one beat's order, the receipts' beat and the wait for a burst, each alone. Its host spoilt it.
+So **the order and the receipts' beat have no figure of their own**, and the one beat has been compared with lanes only at 100,000 writes/s, together with the receipts' beat and one for refusals that was not built.
+It makes every node busy at the same moment, which may cost more at higher rates. Compare it with lanes there first.
+
+The warden's own list of threads has not been timed on and off. One quiet run of the whole `main.json` on the disk at 200,000 writes/s, with all of the above and other changes to the disk's use, had a p50 of 16 ms and a p99 of 153.
+Its first ten seconds had 63 to 413 ms, and 13 of its 50 were within 25.
+
+The rise from 84 to 97 CPU-s a million in [the earlier trials](measurements/write-path-trials.md) was not taken apart either. In memory the same code took 89 once it was warm.
 
 ## One barrier, after the log, was rejected
 
