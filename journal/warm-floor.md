@@ -121,7 +121,7 @@ A run on the disk at 200,000 writes/s was to time the one beat's order, the rece
 So **the order and the receipts' beat have no figure of their own**, and the one beat has been compared with lanes only at 100,000 writes/s, together with the receipts' beat and one for refusals that was not built.
 It makes every node busy at the same moment, which may cost more at higher rates. Compare it with lanes there first.
 
-The warden's own list of threads has not been timed on and off. One quiet run of the whole `main.json` on the disk at 200,000 writes/s, with all of the above and other changes to the disk's use, had a p50 of 16 ms and a p99 of 153.
+The warden's own list of threads has not been timed on and off. One quiet run of the whole `main.json` on the disk at 200,000 writes/s, with all of the above but the receipts' beat, and other changes to the disk's use, had a p50 of 16 ms and a p99 of 153.
 Its first ten seconds had 63 to 413 ms, and 13 of its 50 were within 25.
 
 The rise from 84 to 97 CPU-s a million in [the earlier trials](measurements/write-path-trials.md) was not taken apart either. In memory the same code took 89 once it was warm.
