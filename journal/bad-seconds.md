@@ -65,6 +65,13 @@ What one option saves in compiling, it pays in slower code. A method is compiled
 Our options keep a heap half full, and G1 marks from 45% until it has seen three mixed collections. Now a marking begins at 60%, and on Java 17 it unloads nothing, except in a hub.
 The sweeper of compiled code ran every second or two for 10 to 26 ms, and now waits for forty times as much to sweep.
 
+| On a busy machine | Before | After |
+|---|--:|--:|
+| The remark pause of a resting key-value node, median and least of 12, in ms | 26, 11 | 1.2, 0.9 |
+| Remark pauses of three equal search nodes in one overloaded run, two with the old threshold | 3 and 5 | 1 |
+
+**The whole cluster was not timed with these options alone.**
+
 **A young generation of 448 MiB was tried with those options, and rejected.** The stores paused 228 times in place of 590, but for up to 55 ms, and 2.54% of the writes were slow.
 That was another machine, where an append log's pause spent 12 ms in the kernel in place of 1. We take that for first touches of pages, of which a larger heap has more.
 The least busy nodes also collected so seldom that each pause took 30 to 50 ms.
@@ -85,6 +92,13 @@ None of those three was timed by itself.
 | A node rehearses an erasure on scratch data | The bench's set-up has already erased 100,000 subjects. What is new afterwards lies between nodes, or belongs to the bench's own checks. |
 | Compile string concatenation without bootstraps | A node generates about 165 classes of that sort in its life, and at most five of them once erasures begin. |
 | JDK 25's cache of profiles | It holds no compiled code, and the product must run on Java 17. It was not measured. |
+
+## What is left
+
+No run with these changes has held the gate. The warden's ranks and the options above came too late for a traced run, and the warden has still not been timed on and off with all else equal.
+
+On the disk the first seconds are far worse, and that was not traced. One quiet run with all of this had a p99 of 413, 315, 150, 127 and 111 ms in its first five seconds, while the disk's own syncs took at most 11.
+It had only six idle cores. Every erasure also has each node sync its witness mark and its progress, so both the cores and the disk are suspects.
 
 ## Wrong guesses
 
