@@ -40,3 +40,18 @@ The price is that a shard whose commits suddenly take 1.5 s needs over a minute 
 
 A burst at twice a usual rate of 80% of capacity was shielded by that usual rate, until it was 5 s behind. So the usual rate now also stops counting once the waits have grown for two seconds in which the shard did as much as ever.
 That finds an excess of 2% too. The three expected failures in `CongestionTest` now pass.
+
+## On a real cluster
+
+The write path had meanwhile become quicker, and `overload.json` no longer overloads it. Three copies took its burst of 480,000 writes a second whole, with a p99 of 79 ms.
+So the burst was raised to 1.4 million a second for 10 s. Each row is one run with three copies, in memory, on a quiet machine of 32 cores. The old rule was not run at this rate.
+
+| The window starts from | Writes a second | An accepted sending took, p50; p99 | Writes that the generator gave up | Takeovers |
+|---|--:|--:|--:|--:|
+| The shorter of the last two waits | 1,058,000 | 677; 2,413 ms | 1,395,000 | 0 |
+| A wait that may rise only slowly | 1,029,000 | 327; 1,884 ms | 1,862,000 | 0 |
+
+The first form took the burst's own first queue for a slow shard, and its first turn then lasted 9 s. Traffic was back to normal 2 and 3 s after the burst.
+
+**The p99 misses 250 ms by far.** A client learns of its excess only from a late answer, and by then it has queued 250 ms of the burst. At several times a cold shard's pace, that is seconds of work.
+That is the likely tail, but it was not traced. The generator also ran 300 ms late, since its retries share the machine. To cut the tail, a client would have to turn away writes that it has already queued.

@@ -43,6 +43,19 @@ A profile put about 90 ms of CPU on the new primary's loop, of which loading cla
 
 A shorter election timeout would have been one line. But Ratis's leader also steps down by it, so every pause of 300 ms would have cost an election. The 750 ms of silence stayed for the same reason.
 
+## Results
+
+Each row is one run at 200,000 writes a second, in memory on a quiet machine. The write path became cheaper between them, and the machine that restarts differed, so they do not show what one change gains.
+
+| Longest wait, ms | A primary is killed | A machine restarts cleanly | The leader's machine is lost | A split of three shards |
+|---|--:|--:|--:|--:|
+| Before | 438 | 1,367 | 2,288, destroyed | |
+| With the election and the parked writes | 470 | 1,424 | 1,589, destroyed | 2,942 |
+| With the leader's delay too, and [gentle starts](#restarts-that-take-the-cores) | 287 | 1,013 | 572, killed | |
+
+The second run had only 2.3 idle cores, and its split was still paced. In the third, two shards that had lost a second copy are left out. The clean restart's hand-overs took 0.3 to 1 s, spread over all their steps, while eight JVMs were stopping.
+The final build has not been timed through these faults. `soak.json` ran for 55 s on a disk, with a purge every 20 s and beside 11 busy loops, and had no takeover.
+
 ## A leader on a slow disk
 
 Ratis commits nothing that its leader has yet to sync. We had thought that a quiet group would need a probe of its disk. But the takeover's own claim is the probe:
@@ -70,4 +83,5 @@ In `reshape.json` the drain and the restarts waited for the split's cleaning, wh
 
 - A split's child is made only after the cut: a flush, an open, a start and an election. To reach 250 ms it must be open and fed before, as [the first design](splitting.md#how-a-node-makes-the-child) had it.
 - A new primary waits for its engine to take the log's tail, though a write needs only the table of senders. That table could be built from the queued records.
+- A member that stands at once makes no pre-vote in its later rounds either. On starved cores, one start of the whole authority went through four terms in 3 s.
 - A restart of the whole authority is mostly the start of a JVM, and its replay on cold code.
