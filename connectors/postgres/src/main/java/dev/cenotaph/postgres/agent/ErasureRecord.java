@@ -42,6 +42,12 @@ final class ErasureRecord implements Closeable {
       INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
       FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
 
+  /** See {@code unless_held} in owners.sql. */
+  private static final String DOUBT =
+      """
+      INSERT INTO cenotaph.erasure SELECT subject, generation - generation % 2, f.position, erased_at, last_table_id, 0
+      FROM cenotaph.fence f, cenotaph.state WHERE f.position > ? AND generation > 1 ON CONFLICT DO NOTHING""";
+
   /** Clocks differ a little, and a fence takes a moment to arrive. */
   private static final String BACKDATE =
       """
@@ -52,9 +58,10 @@ final class ErasureRecord implements Closeable {
 
   private static final String PLACE =
       """
-      UPDATE cenotaph.erasure e SET position = given.position
+      UPDATE cenotaph.erasure e SET n = CASE WHEN e.n = 0 THEN nextval('cenotaph.key_order') ELSE e.n END, position = given.position
       FROM unnest(?::text[], ?::bigint[], ?::bigint[]) given (subject, generation, position)
-      WHERE e.subject = given.subject COLLATE "C" AND e.generation = given.generation AND e.position <> given.position""";
+      WHERE e.subject = given.subject COLLATE "C" AND e.generation = given.generation
+        AND (e.position <> given.position OR e.n = 0)""";
 
   private static final String KEEPS_ROWS =
       "SELECT EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')";
@@ -159,7 +166,8 @@ final class ErasureRecord implements Closeable {
 
   /**
    * Gives these erasures their places in the log, by which a row finds its reminder. A fence's
-   * position is another after a reopening, or after a recovery that has reordered the log.
+   * position is another after a reopening, or after a recovery that has reordered the log. Those
+   * that may have been lost count as asked about from now on.
    */
   boolean place(Sql sql, Map<Long, Fence> erasures) throws SQLException, IOException {
     Targets targets =
@@ -174,6 +182,14 @@ final class ErasureRecord implements Closeable {
         StoredIds.of(sql).stored(targets.subjects()),
         erasures.values().stream().mapToLong(Fence::getGeneration).toArray(),
         erasures.keySet().toArray(Long[]::new));
+    return true;
+  }
+
+  /** Notes that the fences after a position may have been swept before, and be under a hold. */
+  static boolean doubt(Sql sql, long after) throws SQLException {
+    if (keepsRows(sql)) {
+      sql.run(DOUBT, after);
+    }
     return true;
   }
 

@@ -122,6 +122,9 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
   private long concealedAt;
   private volatile Positions progress = Positions.NONE;
 
+  /** Until the first lease, a fence that the database lacks may be one that a restore has taken. */
+  private volatile boolean catchingUp = true;
+
   PostgresEngine(
       Database database,
       ErasureRecord record,
@@ -250,7 +253,6 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
 
   @Override
   public void heedHolds(Map<Long, Fence> asked, Positions held, long nowMs) throws IOException {
-    link.acrossTables(sql -> record.place(sql, asked));
     link.holding(
         REMINDERS,
         sql -> {
@@ -258,6 +260,8 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
           sql.run(HEED_HOLDS, held.stream().toArray(), Longs.toArray(asked.keySet()));
           return true;
         });
+    // This ends the wait of a restored row, so a held one must have its reminder first.
+    link.acrossTables(sql -> record.place(sql, asked));
   }
 
   @Override
@@ -307,7 +311,9 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
   @Override
   public LogHead installed() throws IOException {
     // A restored database names a transaction of another server.
-    fences.save("installed_by = pg_current_xact_id()");
+    fences.save(
+        sql -> catchingUp && ErasureRecord.doubt(sql, progress.watermark()),
+        "installed_by = pg_current_xact_id()");
     LogHead head =
         fences.transaction(
             sql ->
@@ -352,7 +358,10 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
                 .map(fence -> new Target(fence.getSubject(), fence.getGeneration() - 1))
                 .toList()));
     fences.save(
-        sql -> add(sql, added, through),
+        sql ->
+            add(sql, added, through)
+                && catchingUp
+                && ErasureRecord.doubt(sql, through.getPosition() - added.size()),
         "installed_by = pg_current_xact_id(), " + Unsharing.SPARE_READS);
     publish(through);
   }
@@ -407,6 +416,7 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
                   + " FROM pg_advisory_xact_lock('cenotaph.clock'::regclass::oid::integer, 0)",
               now + left.get().toMillis());
         });
+    catchingUp = false;
     database.timeLease();
   }
 

@@ -37,18 +37,22 @@ public final class Retention {
   /** The owners who count as erased from now, whatever the fences say, or null. */
   private final @Nullable String doomed;
 
-  private Retention(Schema schema, @Nullable String doomed) {
+  /** Whether the answer decides that a row is changed, and not only that it is shown. */
+  private final boolean toChange;
+
+  private Retention(Schema schema, @Nullable String doomed, boolean toChange) {
+    this.toChange = toChange;
     this.schema = schema;
     this.doomed = doomed;
   }
 
   public static Retention of(Schema schema) {
-    return new Retention(schema, null);
+    return new Retention(schema, null, true);
   }
 
   /** For a preview. The argument is the SQL for an array of the owners that would be erased. */
   public static Retention ifErased(Schema schema, String owners) {
-    return new Retention(schema, owners);
+    return new Retention(schema, owners, true);
   }
 
   /** When the row falls due, which may be in the past, or null if no rule keeps it. */
@@ -63,9 +67,9 @@ public final class Retention {
     return dueAfter(table, row, "now()");
   }
 
-  /** The same by the clock, however long ago the transaction began. */
+  /** The same for a read, and by the clock, however long ago the transaction began. */
   public String stillKept(PersonalTable table, String row) {
-    return dueAfter(table, row, "clock_timestamp()");
+    return new Retention(schema, doomed, false).dueAfter(table, row, "clock_timestamp()");
   }
 
   /** That a rule keeps the row, or did until it fell due. */
@@ -132,7 +136,7 @@ public final class Retention {
         "(least(greatest(coalesce(%s), '1900-01-01Z'), '8000-01-01Z') + %s::interval)"
             .formatted(String.join(", ", starts), Quote.text(keep.period()));
     return doomed == null
-        ? "cenotaph_private.unless_held(" + due + ", " + Owners.of(table, row) + ")"
+        ? "cenotaph_private.unless_held(%s, %s, %s)".formatted(due, Owners.of(table, row), toChange)
         : due;
   }
 

@@ -136,17 +136,20 @@ END $$;
 -- When a row of these owners may go, if its rule says "due". An erasure with a reminder may be under a legal hold, so
 -- its rows wait for the authority's word. A reminder of -T says that there was no hold at T, in epoch milliseconds.
 -- A row that waits is due at the agent's next question. Those times are on a grid, so that its owners' questions meet.
-CREATE OR REPLACE FUNCTION cenotaph_private.unless_held(due timestamptz, owners text[]) RETURNS timestamptz
+-- A restore can take the reminder. So a row also waits to be "changed" while an owner's erasure is one that the
+-- database may have lost (n = 0), and that has not been asked about since. That is no reason to show it.
+CREATE OR REPLACE FUNCTION cenotaph_private.unless_held(due timestamptz, owners text[], changed boolean) RETURNS timestamptz
 STABLE LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   now_s numeric := extract(epoch FROM clock_timestamp());
   due_s numeric := extract(epoch FROM due);
   step numeric;
 BEGIN
-  IF due_s > now_s OR NOT EXISTS (SELECT FROM unnest(owners) owner, LATERAL (SELECT e.position FROM cenotaph.erasure e
+  IF due_s > now_s OR NOT EXISTS (SELECT FROM unnest(owners) owner, LATERAL (SELECT e.* FROM cenotaph.erasure e
         WHERE e.subject = cenotaph_private.subject_of(owner) COLLATE "C" AND e.generation > cenotaph_private.generation_of(owner)
         OFFSET 0) e
-      WHERE (SELECT -due_ms FROM cenotaph.reminder r WHERE r.position = e.position) < greatest(due_s * 1000, 1)) THEN
+      WHERE (SELECT -due_ms FROM cenotaph.reminder r WHERE r.position = e.position) < greatest(due_s * 1000, 1)
+        OR changed AND e.n = 0 AND e.generation <= (SELECT f.generation FROM cenotaph.fence f WHERE f.subject = e.subject)) THEN
     RETURN due;
   END IF;
   step := 2 ^ floor(log(2, least(greatest(now_s - due_s, 2), 256)));

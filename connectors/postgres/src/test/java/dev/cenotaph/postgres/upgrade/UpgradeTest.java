@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Crashes;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Retained;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +69,13 @@ class UpgradeTest extends OldShop {
     assertFails("CE001", app, "UPDATE receipts SET payer = 'Cy' WHERE id = 2");
 
     behindTheFence("UPDATE bills SET at = '1901-01-01'; UPDATE mails SET at = '1901-01-01'");
+    // A node asks about holds before it sweeps.
+    for (String row :
+        server.sql("SELECT concat_ws(' ', position, subject, generation) FROM cenotaph.erasure")) {
+      String[] of = row.split(" ", -1);
+      var erasure = Fence.newBuilder().setSubject(of[1]).setGeneration(Long.parseLong(of[2]));
+      store.engine().heedHolds(Map.of(Long.parseLong(of[0]), erasure.build()), Positions.NONE, 0);
+    }
     store.engine().sweep(List.of(all("cy"), new Target("dee", 2)), 99);
     fence("ann", 2);
     sweep("ann", 99);
