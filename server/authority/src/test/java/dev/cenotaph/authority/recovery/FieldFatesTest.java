@@ -50,7 +50,7 @@ class FieldFatesTest {
               Hosting.getDescriptor(), "kind level joined_at raised_at directory needs", "", ""),
           new Fates(
               Directives.getDescriptor(),
-              "paused rows_per_s pause_changed_at_ms limit_changed_at_ms disks lease local_fence",
+              "paused rows_per_s pause_changed_at_ms limit_changed_at_ms disks disks_whole lease local_fence",
               "version old_rows new_rows delete_newer_rows hosted retired_hosted longest_lease_ms",
               "purge_through rechecks purge_requests retries other_subjects overdue hub"));
 

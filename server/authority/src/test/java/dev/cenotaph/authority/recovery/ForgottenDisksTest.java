@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.WrittenOffDisk;
 import java.io.IOException;
@@ -92,6 +93,19 @@ class ForgottenDisksTest {
 
       assertThat(namedDisks(recovered.view())).hasSize(301).contains(102L);
       assertThat(withUnlistedDisks(recovered)).isEmpty();
+    }
+  }
+
+  @Test
+  void aStoreWhoseNodeMayHaveDroppedADiskIsSaidToHaveUnlistedDisks() throws IOException {
+    try (Timeline now = new Timeline(dir);
+        Survivors found = new Survivors(dir)) {
+      Timeline old = backUpAndChangeDisks(now);
+      startOnNewDisks(now, 1000, 300);
+      Directives cut = now.view().directives("ledger-0").toBuilder().clearDisksWhole().build();
+      found.backup(old).store("ledger-0", now).stores.set(0, now.store("ledger-0", cut));
+
+      assertThat(withUnlistedDisks(found.recover().state())).containsExactly("ledger");
     }
   }
 

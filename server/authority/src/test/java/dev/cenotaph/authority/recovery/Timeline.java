@@ -252,7 +252,12 @@ final class Timeline implements AutoCloseable {
 
   /** A store's copy of the fence log as it is now. */
   Chain store(String name, String... files) {
-    return new Store(name, view(), List.of(files));
+    return new Store(name, view(), List.of(files), view().directives(name));
+  }
+
+  /** The same, from a node that remembers other orders. */
+  Chain store(String name, Directives orders) {
+    return new Store(name, view(), List.of(), orders);
   }
 
   private void log(ByteString command) {
@@ -290,12 +295,8 @@ final class Timeline implements AutoCloseable {
     return new LogPosition(term, log.size());
   }
 
-  private record Store(String name, View view, List<String> storeFiles) implements Chain {
-    @Override
-    public Directives orders() {
-      return view.directives(name);
-    }
-
+  private record Store(String name, View view, List<String> storeFiles, Directives orders)
+      implements Chain {
     @Override
     public LogHead head() {
       return view.head();
