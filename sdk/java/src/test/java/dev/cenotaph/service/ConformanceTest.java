@@ -3,6 +3,7 @@ package dev.cenotaph.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.hub.check.ServiceCheck;
 import dev.cenotaph.hub.service.ServiceAddress;
 import java.net.InetAddress;
@@ -21,7 +22,7 @@ class ConformanceTest {
   @EnumSource
   @Execution(ExecutionMode.CONCURRENT)
   void theLibraryPassesEveryCheckOfCheckService(Server server) throws Exception {
-    int gatePort = Server.freePort();
+    int gatePort = TestPorts.reserve();
     HttpServer web =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 64);
     ExecutorService threads = Executors.newCachedThreadPool();

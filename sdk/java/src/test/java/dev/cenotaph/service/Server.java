@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.cenotaph.core.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -61,12 +60,6 @@ enum Server {
     start();
   }
 
-  static int freePort() throws IOException {
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return probe.getLocalPort();
-    }
-  }
-
   private String url(String database) {
     return "jdbc:"
         + scheme
@@ -80,7 +73,7 @@ enum Server {
 
   private void create() throws Exception {
     folder = Files.createTempDirectory("cenotaph-" + scheme);
-    port = freePort();
+    port = TestPorts.reserve();
     Runtime.getRuntime().addShutdownHook(new Thread(this::destroy));
     if (isRoot()) {
       run(List.of("chown", "nobody", folder.toString()));
