@@ -10,6 +10,7 @@ These came from a review of the fixes for lake-5 and lake-6. Each was reproduced
 | lake-8 | **A false "settled".** A backup was copied back over the table's folder. `Tidy` met the newer state and threw before the count was reported. So the erased rows were readable, no lapse was recorded, and no round began. | The count is reported first. A refused deletion only withholds the clean point, and counts and rounds go on. |
 | lake-9 | **A loss.** One covered table imported another's files. It was refused, but the other's round deleted the files. | `Tidy` first lists every other table in the settings, from the last commit at which it had only its own files. |
 | lake-10 | **A loss.** The newer state had changed `write.metadata.path`, so a round on the older one did not see it. | The whole folder of the table is listed. |
+| lake-11 | **A loss.** A tag that was made between the expiry's last load and its commit was dropped, since no requirement of the REST protocol says "no new reference". | `DroppedRefs` reads the metadata file before the expiry's, ahead of the count, and commits the snapshot and its tag again. The snapshot needs a new sequence number. Any hub can do it, so a crash between the two commits loses nothing. |
 | | A failed commit, or turning on `write.metadata.delete-after-commit.enabled` late, faulted the store until a property was set. | See below. |
 | | `reopened-rows old` left rows that have no generation. | `RowFences` asks for that answer. |
 
@@ -30,6 +31,5 @@ Time alone would not do, since a script can restore a catalog within a second. T
 
 | Id | Bug | Why it is not fixed |
 |---|---|---|
-| lake-11 | A tag that is made between the expiry's last load and its commit is dropped. | No requirement of the REST protocol says "no new reference". The state before the expiry has the tag, so `Tidy` could at least keep its files. |
 | lake-12 | A round on a restored catalog breaks a newer state whose metadata has left the table's folder. | Nothing in the folder points to it. |
 | lake-13 | A round deletes files that a table outside the settings has imported. | The hub would have to read every table of every catalog. Any expiry does the same. |

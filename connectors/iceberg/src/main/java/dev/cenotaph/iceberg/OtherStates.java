@@ -66,7 +66,7 @@ final class OtherStates {
     line = place(table.refresh());
     while (!unplaced.isEmpty()) {
       String path = unplaced.pollLast();
-      read(path)
+      read(table.io(), path)
           .ifPresent(
               state -> {
                 place(state);
@@ -133,7 +133,7 @@ final class OtherStates {
       versions.addAll(earlier);
       earlier.forEach(one -> unplaced.remove(one.path));
       earlier.forEach(one -> ends.remove(one.path));
-      earlier = goesOn ? read(oldest).map(this::before).orElse(List.of()) : List.of();
+      earlier = goesOn ? read(table.io(), oldest).map(this::before).orElse(List.of()) : List.of();
     }
     return versions;
   }
@@ -197,9 +197,9 @@ final class OtherStates {
   }
 
   /** Empty if the owners have just deleted it, or if the catalog died while it wrote it. */
-  private Optional<TableMetadata> read(String path) {
+  static Optional<TableMetadata> read(TableFiles io, String path) {
     try {
-      return Optional.of(TableMetadataParser.read(table.io(), path));
+      return Optional.of(TableMetadataParser.read(io, path));
     } catch (RuntimeException e) {
       if (TableFiles.isMissing(e)
           || Throwables.getRootCause(e) instanceof JsonProcessingException) {

@@ -113,7 +113,7 @@ final class SealedTable implements TableOperations {
     return TableFiles.nameOf(path).startsWith(sealOf(state) + "-");
   }
 
-  private static long sealOf(TableMetadata state) {
+  static long sealOf(TableMetadata state) {
     SnapshotRef seal = state.ref(Seal.BRANCH);
     return seal == null ? 0 : seal.snapshotId();
   }

@@ -87,6 +87,10 @@ final class TableWork {
     while (true) {
       Seal seal = table.seal().orElse(null);
       Fences fences = seal == null ? null : shift.job().at(seal.point()).orElse(null);
+      if (owesCount && seal != null && seal.stage() == Seal.Stage.FINISHED) {
+        shift.requireLeave();
+        DroppedRefs.putBack(table);
+      }
       look(table, seal != null && seal.stage() == Seal.Stage.FINISHED ? fences : null);
       long now = System.currentTimeMillis();
       if (seal == null || fences == null) {

@@ -52,6 +52,11 @@ final class Tidy {
     }
   }
 
+  /** Whether an expiry's files may be waiting to be deleted. */
+  static boolean isScheduled(SealedTable table) throws IOException {
+    return table.io().list(table.ownFolder()).stream().anyMatch(path -> path.endsWith(SCHEDULE));
+  }
+
   static void run(SealedTable table, Tables lake, Shift shift)
       throws IOException, InterruptedException {
     List<String> schedules = new ArrayList<>();

@@ -3,6 +3,7 @@ package dev.cenotaph.iceberg;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.cenotaph.hub.connector.FencePoint;
@@ -288,18 +289,41 @@ class OwnersChangesTest {
     expectedToFail("lake-13", () -> assertThatCode(copy::subjects).doesNotThrowAnyException());
   }
 
-  @Test
-  void aTagThatIsMadeAsItsSnapshotExpiresKeepsItsRows() throws Exception {
+  /** The hub that expires it may stop as its commit lands, and leave the rest to another. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTagThatIsMadeAsItsSnapshotExpiresKeepsItsRows(boolean hubStops) throws Exception {
     long old = pay.table().currentSnapshot().snapshotId();
     lake.fence("ann");
     lake.keepSnapshotsS = 3600;
     lake.hub().round();
     lake.keepSnapshotsS = 0;
+    TestHub first = lake.hub();
     lake.catalog.beforeSwap.set(
-        () -> pay.table().manageSnapshots().createTag("audit", old).commit());
+        () -> {
+          pay.table().manageSnapshots().createTag("audit", old).createBranch("fix", old).commit();
+          first.open = !hubStops;
+        });
 
-    lake.hub().turn();
+    if (hubStops) {
+      assertThatThrownBy(first::turn).isInstanceOf(InterruptedException.class);
+      assertThat(pay.table().refs()).doesNotContainKey("audit");
+      pay.append("ed");
+    }
+    Job.Report report = (hubStops ? lake.hub() : first).turn();
 
-    expectedToFail("lake-11", () -> assertThat(pay.table().refs()).containsKey("audit"));
+    for (String ref : List.of("audit", "fix")) {
+      assertThat(pay.table().refs()).containsKey(ref);
+      long id = pay.table().snapshot(ref).snapshotId();
+      assertThat(Twins.all(IcebergGenerics.read(pay.table()).useSnapshot(id).build()))
+          .extracting(row -> row.getField("customer"))
+          .containsExactlyInAnyOrder("ann", "bo", "cy", "di");
+    }
+    assertThat(report.found()).containsOnlyKeys(new Job.Owner("ann", 1));
+    pay.assertNoLoss();
+
+    pay.table().manageSnapshots().removeTag("audit").removeBranch("fix").commit();
+    pay.assertClean(lake.hub().round());
+    assertThat(pay.filesWith("ann")).isEmpty();
   }
 }
