@@ -129,3 +129,16 @@ And two lists that each had room could overflow when joined, with no such word. 
 
 A primary that could not reach the authority gave way to a follower that had not been late for 700 ms. An idle follower asks every 500 ms and is late after 250 more, so it often qualified while the authority was slow for all. A resting one nearly always did.
 It must now have been in touch for 3 s. `TakeoverTest.anAuthorityThatIsSlowForAllMovesNoShard` failed on all eight seeds before.
+
+## Ten million erasures on crowded nodes
+
+One run erased 10 million of 110 million subjects in 200 shards on 3 nodes, so each node had 200 copies. The store had almost no rows, and the heaps were limited to 1,500 MB.
+It had eight cores of a machine whose load was 140 to 240, so the times are upper bounds. It broke no promise, and no shard was taken over.
+
+| | A store node | A member |
+|---|--:|--:|
+| Disk | 274 MB, of which the fence log is 215 | 457 MB |
+| Resident memory at the end | 2.3 GB | 1.9 GB |
+| From a start after a kill until it serves | 8 s, in 0.9 GB | Not timed |
+
+All were complete in under ten minutes. A new node was not timed here; [one with a single copy](many-services.md#ten-million-erasures) took 24 s.
