@@ -80,6 +80,12 @@ That run showed two costs of the changes themselves:
 - The members made half as many syncs, but 2.5 requests for the data of each. Their file had grown a page at a time, and its five pages lay in five places. It now grows by 64 KiB, which `filefrag` shows as one extent. That was not timed.
 - Receipts no longer arrive together, so Raft's syncs rose from 390 a second to 680.
 
+At 200,000 writes/s, `9ea0bf7b` ran the whole of `main.json` for 50 s with a p50 of 16.4 ms, a p99 of 153 and 1,599 bytes a write. Its last 25 seconds had 20 to 79 ms.
+The worst were the first ten, and six in which the probe's own syncs took 18 to 49 ms.
+
+A short `soak.json` at that rate, with a purge every 20 s and eleven busy loops beside it, had **no takeover** and no failed write. Its p99 was 782 ms. The loops take the idle cores,
+so it cannot be set beside the earlier 634 ms and four takeovers, and what a purge now costs the tail is not known.
+
 ## What is left
 
 The device is still two thirds busy, and about two thirds of its requests are the logs'. On this machine each copy is a process, so only a slower beat would thin those. A node with many shards [shares one sync](one-sync-for-a-node.md).
