@@ -72,7 +72,7 @@ public final class CommitFile implements AutoCloseable {
   private byte[] image;
 
   private int nextSector;
-  private long restsUntilNanos = System.nanoTime();
+  private long restsUntilNanos = writes.nanos();
   private boolean retryIsDue;
   private boolean warned;
 
@@ -143,17 +143,17 @@ public final class CommitFile implements AutoCloseable {
    * So each is followed by a rest of its own length, in which more marks gather.
    */
   private void write() {
-    LockSupport.parkNanos(restsUntilNanos - System.nanoTime());
+    LockSupport.parkNanos(restsUntilNanos - writes.nanos());
     Map<CopyId, HeardCommits> batch = new HashMap<>(unsynced);
     batch.entrySet().removeAll(written.entrySet());
     if (batch.isEmpty() || retryIsDue) {
       return;
     }
     written.putAll(batch);
-    long beganNanos = System.nanoTime();
+    long beganNanos = writes.nanos();
     try {
       syncs.write(file, () -> writeSectors(batch), () -> noteSynced(batch));
-      long nowNanos = System.nanoTime();
+      long nowNanos = writes.nanos();
       long tookNanos = nowNanos - beganNanos;
       restsUntilNanos =
           tookNanos < SHORTEST_REST_NANOS
