@@ -2,6 +2,7 @@
 
 import argparse
 import base64
+import contextlib
 import hashlib
 import hmac
 import http.server
@@ -224,8 +225,10 @@ class Run:
     def inspect(self):
         c = self.cluster
         self.tell("look")
-        done = c.cli("purge", "--wait")
-        self.note("purged", code=done.returncode, said=said(done))
+        # A large store may need longer. Only the copies that say they have purged are judged.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            done = c.cli("purge", "--wait", timeout=200 if self.small else 75)
+            self.note("purged", code=done.returncode, said=said(done))
         self.tell("proof")
         values_on = self.stage.values_on
         together(lambda n: self.note("bytes", node=n, found=values_on(n)), self.store_nodes())

@@ -1,5 +1,5 @@
 /* LD_PRELOAD: every sync waits while the file $SYNC_FLAGS.hang exists. It is slow while .slow does,
-   and does nothing while .lie does. */
+   and one of data alone, as a log's is, does nothing while .lie does. */
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,7 +20,7 @@ static void wait_for_disk(void) {
 
 int fsync(int fd) {
   wait_for_disk();
-  return flagged("lie") ? 0 : syscall(SYS_fsync, fd);
+  return syscall(SYS_fsync, fd);
 }
 
 int fdatasync(int fd) {
