@@ -1,5 +1,7 @@
 """Rules about writes, generations and jobs."""
 
+import itertools
+import re
 from collections import Counter, defaultdict
 
 from rules.times import INF, Before
@@ -155,6 +157,13 @@ def generations(run):
             )
     for o in by["erase"] + by["batch"] + by["reopen"]:
         asked[o["s"], o["from"] + 1] = min(asked.get((o["s"], o["from"] + 1), INF), o["t0"])
+    # A recovery is told to erase those who are in doubt, and names them in the audit trail.
+    trail = [e for o in by["allAudit"] if o["code"] == 200 for e in o["body"]["items"]]
+    recoveries = [f["t"] for f in run.faults if f["what"] == "recovering"]
+    rulings = [e["notes"] for e in trail if e["type"] == "authority_recovered"]
+    for t, ruling in zip(reversed(recoveries), reversed(rulings), strict=False):
+        for s in re.findall(r"Erased on the operator's word: \S+ has (\w+) erased", ruling):
+            asked[s, next(g for g in itertools.count(2, 2) if asked.get((s, g), INF) > t)] = t
     for name in ("subject", "erase", "reopen", "preview", "batch"):
         for o in by[name]:
             body = o.get("body") or {}
