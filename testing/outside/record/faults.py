@@ -50,6 +50,8 @@ class Lane:
     def victims(self, kind, node):
         c, r = self.cluster, self.random
         mates = c.nodes_of(c.group_of(node))
+        if kind == "powergroup" and self.options.lie:
+            return mates
         if kind in ("group", "powergroup", "fullgroup", "killpower"):
             return r.sample(mates, min(r.choice([2, 3, len(mates)]), len(mates)))
         if kind == "hangmost":

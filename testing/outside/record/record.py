@@ -77,7 +77,9 @@ def read_options():
     )
     add("--slow", action="store_true", help="keep every disk slow, so that syncs overlap")
     add(
-        "--lie", action="store_true", help="skip syncs before a power cut: the check must then fail"
+        "--lie",
+        action="store_true",
+        help="skip the logs' syncs before a power cut, which must fail",
     )
     options = parser.parse_args()
     steps = {step.partition(":")[0] for steps in options.steps for step in steps}
@@ -198,6 +200,7 @@ class Run:
         return set(self.cluster.nodes) - set(self.cluster.authority) - self.stage.leaving
 
     def settle(self):
+        """Says whether every node has come back."""
         c = self.cluster
         self.note("calm")
         if "signature" in (early := c.ask("GET", "/v1/audit/checkpoint")):
@@ -205,6 +208,8 @@ class Run:
         if not (self.stage.await_serving(c.nodes, 60) and until(c.in_sync, 45, 1)):
             out = [node for node in c.nodes if not c.ready(node)]
             self.note("STUCK", nodes=out, status=c.cli("status").stdout, shards=c.shards())
+            self.tell("quit")
+            return False
         for store in c.stores:
             c.ask("POST", f"/v1/stores/{store}/resume")
         time.sleep(3)
@@ -221,6 +226,7 @@ class Run:
         if not until(lambda: not spooling(), 40, 1):
             self.note("STUCK", nodes=spooling(), why="spool")
         time.sleep(5)
+        return True
 
     def inspect(self):
         c = self.cluster
@@ -281,8 +287,8 @@ def main():
     try:
         run.start()
         run.cause_faults()
-        run.settle()
-        run.inspect()
+        if run.settle():
+            run.inspect()
     finally:
         run.close()
 
