@@ -33,3 +33,57 @@ No step is aimed at one bug, and the seed chooses the order. The ids were matche
 
 `procedures` has one store and at most one replica, no TLS, no archive, no cut link and no total loss. It takes no job from a queue and runs no search.
 Damage finds nothing to strike in a compressed file. The checks of PostgreSQL have one schema, whose keys' timing is drawn, and no reopening, restore or failover.
+
+## The recorded history
+
+Earlier records of clients' calls had under 1,000 calls a second, and left out lost unsynced writes, full disks, TLS and mixed releases. The write path of 0.6.0 rests on exactly those:
+marks leave before their sync, syncs overlap, engines borrow the log's files, and a crowded node's logs share one journal. So a model that wrote none of that code took the harness that had checked 0.5.0,
+and made it [`testing/outside/record`](../docs/testing.md#the-recorded-history).
+
+### The promises, and how each is judged
+
+About 150 rules judge a record. They compare the times at which calls were sent and answered, on one clock.
+
+| The brief or the manual says | The record must show |
+|---|---|
+| After an acknowledgement, no old write gets in and no row gets out. | No answer names an older generation than one that had ended before it was sent. That covers writes, gets, lists, scans, searches, exports, jobs and replicas. |
+| A write that was refused or turned away is not stored. | Nobody ever reads it. |
+| A confirmed write survives any crash, power cut, or one lost or old disk. | Every later read has it, byte for byte, and no row that it replaced. At the end other copies are made to lead, and all copies count alike. |
+| A write that is sent again is stored once, and a batch keeps its order. | No row is listed twice, and offsets never change. A job that was acknowledged never returns. |
+| Complete means that every copy counted zero, and the count stays zero. | Nothing completes while a copy is down. Later counts on each copy are zero, and an exact `rows_removed` is right. |
+| A purge leaves no value in the data or the log. | `grep` finds none in the files of a copy whose certificate says so, during the run and after it. A backup that has one is on the certificate. |
+| Every refusal has one event, and every erasure its record of intent. | The trail has them, with their fields, and its export verifies. |
+| A hold stops an erasure, and a reopening waits for completion. | Holds, lifts, cancellations and reopenings race erasures throughout, and each outcome fits some order. |
+| Other subjects' writes keep succeeding. | While a store is untouched and at most one member fails, each of its writes succeeds within 3 s. |
+| A fault costs only time. | Every node returns, every erasure completes, and no alert stands. A lone machine's power cut raises no `writes_lost`. |
+| An upgrade needs no stop. | All of the above, with the client of 0.5.0, while each node is restarted and one goes back. |
+
+### The method
+
+| Need | Chosen | Not chosen |
+|---|---|---|
+| A power cut | Each node has an ext4 image, which the kernel shuts down without writing its journal or dirty pages. The process is frozen first, so its connections fall silent. | A preloaded library that undoes unsynced writes would have to model names, links and renames, and this write path is full of them. |
+| Much to lose | Syncs first hang for up to 0.4 s, so an answer that did not wait for one shows. | A plain cut finds under a millisecond's worth unsynced. |
+| Torn writes | Before two cuts in three, a random 60% of the recent pages are written. | A shutdown alone loses all unsynced pages, which never leaves a gap before a later frame. |
+| Overlapping syncs | A preloaded library gives each sync 2 to 90 ms. | |
+| A high rate | A background load writes new rows into the same stores. It keeps two bits for each, and the last scans are compared with those. | A full record of 100,000 writes a second would not be judged within minutes. The bench's own checker would take the recorded jobs. |
+
+A check that finds nothing must show that it could. With `--lie`, the logs' syncs do nothing for 2 s before all three copies lose power. The shard then stops, as it should, and the check fails.
+Our first try passed, because the lie lasted 0.1 s and mostly spared a copy.
+
+### What it found
+
+RESULTS
+
+Three failures were the check's own. It took the background load's refusals for events with no call. It took an erasure that `recover --erase-doubtful` made for one that nobody had asked for.
+And its first damage fell on erased rows, so the backup rightly passed.
+
+We read the journal, the loans, the engines' purges, the mending and the forwarded uploads for the likeliest breaks first, and found none. The order of a purge's steps, the withdrawal of a loan before each rename,
+and the sync of the last link before a checkpoint each closed the hole that we had in mind.
+
+### What it leaves out
+
+- A sync on ext4 commits every name and size in the file system, so a missing sync of a folder shows only if the cut comes before the next.
+- `grep` sees no value inside a compressed block of RocksDB or Lucene.
+- The disks are in memory, so the time of a sync is only what the library adds.
+- It has only built-in stores, and no total loss or `accept-loss`.

@@ -59,7 +59,7 @@ def read_options():
     add("--replicas", type=names, default="kv", help="the stores that have a replica")
     add("--nodes", type=numbers, default="", help="stores' numbers of nodes, to crowd their shards")
     add("--authority", type=int, default=3, help="its number of members")
-    add("--lease", action="store_true", help="give every store a lease")
+    add("--lease", action="store_true", help="give the stores with three copies a lease")
     add("--archive", action="store_true", help="give the authority an archive")
     add("--purge", type=int, default=60, help="the deadline of purges, in seconds")
     add("--tls", action="store_true", help="deploy it with init; its only step can then be a split")
@@ -101,7 +101,7 @@ def topology(options):
         "nodes": options.nodes,
         "copies": copies,
         "schedules": dict.fromkeys(copies, schedule),
-        "leases": {s["name"]: {"seconds": 2, "use": "outage"} for s in stores if options.lease},
+        "leases": {name: {"seconds": 2} for name in options.three if options.lease},
     }
 
 

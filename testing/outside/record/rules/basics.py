@@ -157,6 +157,9 @@ def errors(run):
             and o["t0"] < looked
         ):
             continue  # Reads of a damaged row fail on that copy.
+        expiry = o["op"] == "hold" and o["req"].get("expires_at")
+        if expiry and o["code"] == 400 and run.mono(expiry) < o["t1"]:
+            continue  # The hold's end passed while the call waited.
         if (
             500 in (o.get("code"), o.get("res"))
             or any(
