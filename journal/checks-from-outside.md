@@ -73,10 +73,27 @@ Our first try passed, because the lie lasted 0.1 s and mostly spared a copy.
 
 ### What it found
 
-RESULTS
+**No run broke a promise about an answer, a row or a byte.**
 
-Three failures were the check's own. It took the background load's refusals for events with no call. It took an erasure that `recover --erase-doubtful` made for one that nobody had asked for.
-And its first damage fell on erased rows, so the backup rightly passed.
+| Runs | Background load | Recorded calls | Faults |
+|---|---|--:|---|
+| One with TLS on 32 cores, of five kinds of store and a replica | 96,847 writes a second for 144 s. Of them 12.85M were accepted, 1.13M got `Overloaded` and 9,099 `Unknown`. | 199,454 | 25, with three power cuts of several nodes and one full disk |
+| 22 on eight shared cores, as the code changed | 300 to 3,000 a second | 1.67M | Over 110 power cuts, about half of them torn. 21 full disks, 11 bad blocks in borrowed values, 10 old disks and 5 empty ones. |
+
+Three of the 22 upgraded a real cluster of 0.5.0, two of them with TLS. Others had splits, drains, rebalances, a raise to three copies, a change of members, leases, an archive, and a recovery from sound disks and from old ones.
+The power cuts of several copies raised `writes_lost` with nothing lost, and nodes exited on a disk with no room at all. The manual says both.
+
+In each of two late runs, one write broke the limit of 3 s, with 5 and 10 s. Both waited while the check froze every node in turn for its first snapshots, which it had left out of its diary of faults.
+It notes them now, and those two runs were not repeated. Their very first writes took up to 20 s before any freeze, at a load average near 290. We did not trace that.
+
+Four more failures were the check's own, and those records pass its mended rules:
+
+- It misread the alert that a power cut of several copies may raise.
+- It took the background load's refusals for events with no call.
+- It took an erasure that `recover --erase-doubtful` had made and audited for one that nobody had asked for.
+- It called a 400 undocumented, where a hold's end had passed while the call waited.
+
+Its first bad blocks fell on no live row, so the backups passed. It now aims at the background load's values.
 
 We read the journal, the loans, the engines' purges, the mending and the forwarded uploads for the likeliest breaks first, and found none. The order of a purge's steps, the withdrawal of a loan before each rename,
 and the sync of the last link before a checkpoint each closed the hole that we had in mind.

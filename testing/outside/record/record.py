@@ -188,7 +188,9 @@ class Run:
         time.sleep(5)
         # So that a disk can go back to before every change of shape.
         for node in self.cluster.nodes:
+            self.note("fault", kind="snapshot", nodes=[node], span=0)
             self.cluster.save(node)
+            self.note("over", nodes=[node])
             stage.saved.add(node)
         end = time.monotonic() + options.seconds
         jobs = [partial(Lane(stage, number).run, end) for number in range(options.lanes)]
