@@ -202,7 +202,7 @@ describes the product as it is.
 - [A folder that later releases must open](kept-folder.md)
 - [Checking PostgreSQL erasures against a model](postgres-model.md)
 - [Leads that were ruled out](leads-ruled-out.md)
-- [Checks from outside: procedures in sequence, marked values and a plain twin](checks-from-outside.md)
+- [Checks from outside: procedures in sequence, marked values, a plain twin and the recorded history](checks-from-outside.md)
 - [Running the real write log in the simulation](log-in-the-simulation.md)
 - [Checking the API against the release, and one failover](api-compatibility.md)
 - [The time that CI takes](ci-time.md)
