@@ -42,11 +42,12 @@ final class ErasureRecord implements Closeable {
       INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
       FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
 
-  /** See {@code unless_held} in owners.sql. */
+  /** See {@code unless_held} in owners.sql. A backup can have an erasure without its reminder. */
   private static final String DOUBT =
       """
-      INSERT INTO cenotaph.erasure SELECT subject, generation - generation % 2, f.position, erased_at, last_table_id, 0
-      FROM cenotaph.fence f, cenotaph.state WHERE f.position > ? AND generation > 1 ON CONFLICT DO NOTHING""";
+      INSERT INTO cenotaph.erasure AS e SELECT subject, generation - generation % 2, f.position, erased_at, last_table_id, 0
+      FROM cenotaph.fence f, cenotaph.state WHERE f.position > ? AND generation > 1
+      ON CONFLICT (subject, generation) DO UPDATE SET n = 0 WHERE e.n IS DISTINCT FROM 0""";
 
   /** Clocks differ a little, and a fence takes a moment to arrive. */
   private static final String BACKDATE =

@@ -85,6 +85,24 @@ class RestoredHoldTest extends AttachedBank {
     assertThat(server.sql(LOANS)).containsExactly(">cy");
   }
 
+  @Test
+  void evenIfTheBackupWasMadeBetweenTheSweepAndItsReminder() throws Exception {
+    behindTheFence("UPDATE loans SET day = now()");
+    open();
+    heedHolds("ann", false);
+    sweep("ann", 9);
+    store.close();
+    behindTheFence("UPDATE loans SET day = '2000-01-01'");
+
+    openAndConceal();
+    sweep("ann", 9);
+    assertThat(server.sql(LOANS)).containsExactly("ann>cy");
+
+    heedHolds("ann", false);
+    sweep("ann", 9);
+    assertThat(server.sql(LOANS)).containsExactly(">cy");
+  }
+
   private void openAndConceal() throws Exception {
     open();
     fence("someone", 2);
