@@ -179,7 +179,7 @@ class ExternalRecoveryTest {
   }
 
   /** The agent is started once the authority is gone, so that it can fetch nothing. */
-  private static void loseAuthority(TestCluster cluster, Io.Action startAgent) throws IOException {
+  static void loseAuthority(TestCluster cluster, Io.Action startAgent) throws IOException {
     for (String node : List.of("authority-0", "authority-1", "authority-2")) {
       cluster.wipe(node);
     }

@@ -90,11 +90,15 @@ final class PostgresStage implements AutoCloseable {
 
   /** Attaches again, with one more table, whose rule is given as JSON. */
   void add(String rule) throws IOException {
-    PostgresConfig was = PostgresConfig.read(file(BANK));
+    add(BANK, rule);
+  }
+
+  void add(String store, String rule) throws IOException {
+    PostgresConfig was = PostgresConfig.read(file(store));
     List<PostgresConfig.Listed> tables = new ArrayList<>(was.tables());
     tables.add(Json.MAPPER.readValue(rule, PostgresConfig.Listed.class));
-    attach(BANK, new PostgresConfig(was.url(), tables, was.impersonal(), null, true));
-    awaitOpen();
+    attach(store, new PostgresConfig(was.url(), tables, was.impersonal(), null, true));
+    awaitOpen(store);
   }
 
   void startAgent() throws IOException {

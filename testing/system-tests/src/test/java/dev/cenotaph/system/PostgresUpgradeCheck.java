@@ -63,6 +63,36 @@ class PostgresUpgradeCheck extends MixedBuilds {
     }
   }
 
+  @Test
+  void rowsThatTheReleaseKeptCanBeHeldOnceTheLevelIsRaised() throws Exception {
+    up(Build.RELEASED, TOPOLOGY);
+    try (TestServer server = TestServer.start()) {
+      server.sql(HeldLoans.TABLE + ";" + HeldLoans.ROWS);
+      Files.writeString(
+          dir.resolve("shop.json"),
+          "{\"url\": \"%s\", \"tables\": [%s]}".formatted(server.url("postgres"), HeldLoans.RULE));
+      cenotaph(Build.RELEASED, "postgres", "attach", "shop.json").expect(0);
+      HeldLoans loans = new HeldLoans(cluster);
+      try (AgentProcess agent = agent(Build.RELEASED)) {
+        agent.awaitReady();
+        loans.erase();
+        for (String node : List.of("authority-0", "authority-1", "authority-2")) {
+          restart(node, Build.THIS);
+        }
+        // This agent would not ask about it.
+        assertThat(loans.hold().expect(409).body()).contains("feature level");
+      }
+      try (AgentProcess agent = agent(Build.THIS)) {
+        agent.awaitReady();
+        assertThat(upgrade(0, "--wait")).contains("is now " + Levels.NEWEST);
+        loans.hold().expect(201);
+        server.sql(HeldLoans.AN_HOUR_PASSES);
+
+        loans.checkThatOnlyTheHeldStayUntilTheHoldIsLifted(server);
+      }
+    }
+  }
+
   private void attachByTheRelease(TestServer server) throws Exception {
     server.sql(SteadyShop.SCHEMA);
     Files.writeString(dir.resolve("shop.json"), SteadyShop.FILE.formatted(server.url("postgres")));
