@@ -27,6 +27,9 @@ The write path:
 Crowded nodes and hubs:
 
 - Each feed has its own window of 8 MiB. A node of 200 copies whose disk hangs could so be sent 1 GB.
+- With 400 shards the p99 was 142 ms, and the logs' typical sync up to 5 ms on a disk that takes 1.5. The journal appends, where overwriting would be quicker. No run has yet told the disk from the collector, whose refinement takes 11% of such a node.
+- Idle, a node of 200 copies takes 0.11 core 30 s after its start, and two fifths of that is heartbeats and ticks. One heartbeat for each pair of nodes would remove most of those.
+- In a burst of millions of erasures on an overloaded machine, the bench saw such nodes not serve for about 0.3 s, over a dozen times. They logged nothing, and it was not traced.
 - A crowded node's logs share four threads, on which an upload's value and a new epoch are still synced.
 - A [gap between a hub's passes](alternatives/gap-between-passes.patch) should cut its 4.4 cores at 300 erasures a second, and has not been timed.
 - On a busy machine `PassPace` stays at two turns, and a burst of 917 erasures a second drained at about 660.
