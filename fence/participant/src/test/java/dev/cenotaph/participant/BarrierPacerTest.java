@@ -93,6 +93,12 @@ class BarrierPacerTest extends Scenario {
     Batch straggler = send();
     pass(1);
     assertThat(straggler.admitted).hasSize(1);
+
+    Batch next = send();
+    loop.pass(Duration.ofNanos(900_000));
+    assertThat(next.admitted).isEmpty();
+    loop.pass(Duration.ofNanos(100_000));
+    assertThat(next.admitted).hasSize(1);
   }
 
   private Batch send() {

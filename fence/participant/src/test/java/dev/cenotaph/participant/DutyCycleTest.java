@@ -46,7 +46,10 @@ class DutyCycleTest {
 
   @Test
   void aStepThatWasHeldUpForLongIsNotRestedForInFull() {
-    Throttle cycle = new DutyCycle(() -> nanos, () -> halfAfter(1000), () -> 1);
+    // Each look at the share follows a real nap, so the first skips nearly all of the rest.
+    long nearlyOver = MILLISECONDS.toNanos(69_990);
+    Throttle cycle =
+        new DutyCycle(() -> nanos, () -> halfAfter(nanos < nearlyOver ? 9990 : 10), () -> 1);
 
     nanos += MILLISECONDS.toNanos(60_000);
     cycle.rest();

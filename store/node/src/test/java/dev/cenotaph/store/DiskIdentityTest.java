@@ -208,6 +208,7 @@ class DiskIdentityTest {
     until(() -> node.store().confirmed().getEpochId() != lost.getEpochId());
 
     for (var step : List.of(node.record.marksGathered, node.record.lossReported)) {
+      until(() -> step.getNumberOfDependents() > 0);
       Awaitility.await()
           .during(Duration.ofMillis(300))
           .until(() -> !write.isDone() && node.record.committed.equals(List.of(lost)));

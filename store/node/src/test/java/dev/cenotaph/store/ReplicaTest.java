@@ -346,6 +346,8 @@ class ReplicaTest {
         .during(Duration.ofSeconds(3))
         .atMost(Duration.ofMinutes(1))
         .until(() -> replica.store().status().notServing() != null);
+    replica.awaitUpkeep();
+    assertThat(replica.store().status().notServing()).isNotNull();
 
     primary.serve(NO_TRIMMING);
     replica.awaitServing();

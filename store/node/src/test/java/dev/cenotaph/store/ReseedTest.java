@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Sleepers;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
@@ -17,6 +18,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
+import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.io.InputStream;
@@ -116,6 +118,7 @@ class ReseedTest {
 
     empty.record.withheldFences = 1;
     shard.start(empty);
+    until(() -> opened.get() > 1 || Sleepers.anyIn(FolderTransfer.class, "awaitFences"));
     Thread.sleep(4000);
     assertThat(opened).hasValue(1);
 

@@ -264,6 +264,13 @@ final class TestNode implements AutoCloseable {
     return () -> released.complete(null);
   }
 
+  /** Waits for a round of upkeep that begins after this call, since it falls due sooner. */
+  void awaitUpkeep() {
+    var passed = new CompletableFuture<Void>();
+    upkeep.execute(() -> upkeep.schedule(Duration.ofMillis(500), () -> passed.complete(null)));
+    passed.join();
+  }
+
   /** Holds up checkpoints and backups until the result is run. */
   Runnable hangUpkeep() {
     var released = new CompletableFuture<Void>();

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Sleepers;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -20,11 +21,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -132,6 +135,8 @@ class RatisFaultsTest {
     Object division = get(server, "division");
     Object pool = get(division, "serverExecutor");
     AtomicBoolean refused = new AtomicBoolean();
+    // A new leader would end the hand-over too, so no vote is asked for until it has been seen.
+    CompletableFuture<Boolean> votes = new CompletableFuture<>();
     CodeInjectionForTesting.put(
         CALL_LEAVES,
         (local, remote, request) -> {
@@ -139,7 +144,7 @@ class RatisFaultsTest {
             refused.set(true);
             throw new IllegalStateException("The call cannot be made");
           }
-          return true;
+          return request[0] instanceof RequestVoteRequestProto && votes.join();
         });
     String heir = "authority-" + (first + 1) % 3;
     field(division, "serverExecutor").set(division, MoreExecutors.newDirectExecutorService());
@@ -150,7 +155,9 @@ class RatisFaultsTest {
               Io.call(() -> server.handOver(heir, Duration.ofMillis(100)))
                   .handle((done, failure) -> !String.valueOf(failure).contains("TIMED_OUT"))
                   .join());
+      assertThat(((AtomicReference<?>) get(server, "pendingHandOver")).get()).isNull();
     } finally {
+      votes.complete(true);
       field(division, "serverExecutor").set(division, pool);
     }
     assertThat(refused).isTrue();
@@ -172,6 +179,8 @@ class RatisFaultsTest {
         append(0, "queued");
         Cluster.await("the entry", () -> member.last().index() == 0);
         sendSnapshot();
+        Cluster.await(
+            "the first chunk", () -> !heard.isEmpty() || Sleepers.anyIn(LogRest.class, "begin"));
         assertThat(heard.poll(1, SECONDS)).isNull();
       } finally {
         disk.complete(true);

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,10 @@ class SlowLeaderTest {
         try {
           cluster.commit((leader + 1) % 3, "command");
 
-          assertThat(cluster.fence(leader).leads()).isFalse();
+          // The former leader may be the last to hear of it.
+          assertThat(List.of((leader + 1) % 3, (leader + 2) % 3))
+              .anyMatch(other -> cluster.fence(other).leads());
+          Cluster.await("it to step down", () -> !cluster.fence(leader).leads());
         } finally {
           mended.complete(true);
           CodeInjectionForTesting.remove(RatisMachine.BEFORE_SYNC);

@@ -35,8 +35,8 @@ class SlowTransferTest {
   private final SetMultimap<Long, Long> offeredByTerm =
       Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
-  private final CompletableFuture<Boolean> stalled = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+  private volatile CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+  private volatile CompletableFuture<Boolean> released = new CompletableFuture<>();
   private final Map<Long, Stopwatch> failedByTerm = new ConcurrentHashMap<>();
   private final CompletableFuture<Duration> untilSecondTransfer = new CompletableFuture<>();
   private int commands;
@@ -46,21 +46,11 @@ class SlowTransferTest {
       throws Exception {
     try (Cluster cluster = new Cluster(root, 3)) {
       int leader = start(cluster);
-      int emptied = emptyFollowerOf(cluster, leader);
-
-      CodeInjectionForTesting.put(CHUNK_ARRIVES, (local, remote, request) -> arrives(request[0]));
-      try {
-        cluster.start(emptied);
-        Cluster.await("the transfer to begin", stalled::isDone);
-        burst(cluster, leader);
-        released.complete(true);
-        assertThat(cluster.read(emptied)).hasSize(commands).isEqualTo(cluster.read(leader));
-      } finally {
-        released.complete(true);
-        CodeInjectionForTesting.remove(CHUNK_ARRIVES);
+      // Every transfer must pass, but one that a new leader takes over shows nothing.
+      for (int turn = 0; turn < 5 && offeredByTerm.keySet().size() != 1; turn++) {
+        leader = cluster.leader();
+        transferBesideABurst(cluster, leader);
       }
-      assertThat(offeredByTerm.asMap().values())
-          .allSatisfy(indexes -> assertThat(indexes).hasSize(1));
       long sent = Collections.min(offeredByTerm.values());
 
       burst(cluster, leader);
@@ -109,6 +99,27 @@ class SlowTransferTest {
         CodeInjectionForTesting.remove(CHUNK_ARRIVES);
       }
     }
+  }
+
+  private void transferBesideABurst(Cluster cluster, int leader) throws Exception {
+    offeredByTerm.clear();
+    stalled = new CompletableFuture<>();
+    released = new CompletableFuture<>();
+    int emptied = emptyFollowerOf(cluster, leader);
+
+    CodeInjectionForTesting.put(CHUNK_ARRIVES, (local, remote, request) -> arrives(request[0]));
+    try {
+      cluster.start(emptied);
+      Cluster.await("the transfer to begin", stalled::isDone);
+      burst(cluster, leader);
+      released.complete(true);
+      assertThat(cluster.read(emptied)).hasSize(commands).isEqualTo(cluster.read(leader));
+    } finally {
+      released.complete(true);
+      CodeInjectionForTesting.remove(CHUNK_ARRIVES);
+    }
+    assertThat(offeredByTerm.asMap().values())
+        .allSatisfy(indexes -> assertThat(indexes).hasSize(1));
   }
 
   private static int start(Cluster cluster) throws Exception {

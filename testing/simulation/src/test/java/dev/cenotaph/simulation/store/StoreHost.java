@@ -238,8 +238,6 @@ public final class StoreHost extends Host {
   }
 
   /** Takes effect at the next start. */
-
-  /** Takes effect at the next start. */
   public void setLease(Lease lease) {
     setStore(identity.store().with(lease));
   }
