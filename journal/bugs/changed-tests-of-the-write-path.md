@@ -40,3 +40,27 @@ Mending changed two other tests. `ReseedTest.andDoesSoAgain…` damages the copy
 - `ModuleBoundariesTest` exempts `LiveNode` like the two other live adapters. `allowed-breaks.txt` gains `Engine.pauseFor`.
 - `HubBenchmark` ran only by name, and `bench hubs` replaces it.
 - The other mutants follow moved code. The other tests follow renamed interfaces, or gain cases and longer values.
+
+## A second reading
+
+Another model that wrote none of the changes read every change to an existing test, mutant and check in the hundred or so commits that removed the relays and added the node's journal.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `BarrierPacerTest`, the straggler | Nothing checked when a second straggler leaves. | Restored, with the new design's millisecond. A new case checks the average spacing. |
+| Mutant `slow-answers-shrink-the-clients-limit` | It was replaced by one of the node's window, though the client still has its limit. | Restored, and caught. |
+| `DutyCycleTest.aStepThatWasHeldUp…` | Steps of a second let any limit from 9 to 10 s pass. | Restored to 10 ms, and still quick. |
+| `LargeValueTest.aFollowerHasItBeforeItsFrame…` (new) | It repeats the upload for up to a minute, so it shows that some value arrives early, and not that each does. Each upload's bytes are checked. | Open. It needs a way to set how long the primary waits. |
+| `lake.py` and `examples/iceberg/story.py` | Their catalog reuses file names, so they set `cenotaph.abandoned-until-ms` to its greatest value. No real catalog therefore meets the check of a table's other states. | Open. It needs a catalog with unique names. |
+| The simulation | `SimEngine` now counts without a commit, so its built-in stores no longer commit before they count. | It follows the built-in engines. The simulated databases still commit first. |
+
+These follow a changed design, and are exact about it:
+
+- `FlushScheduleTest` has the new thresholds, with a case between them. All nodes now share their moments.
+- `LocalRoundsTest` needs a round before the erasure for rows with no generation, and the owners' word after files are copied over newer ones. `S3RoundsTest` names a seal other than 0, which now means that there is none.
+- The relays' tests and three mutants went with the relays. One draw fewer changes what each simulation seed does.
+- The tests of PostgreSQL's kept rows first tell the engine that there is no hold.
+
+These are as strict or stricter: `HostTest`, `ReseedTest`, `PutBackCopiesTest`, `BorrowedValuesTest`, `CongestionTest`, `SlowTransferTest`, `SweeperTest` and `StoreReportsTest`.
+`gathered-frames-never-leave` has the same fault and a test on a manual clock, and its former test stays.
+In `KafkaFaultsTest.aCommitFromBefore…` the second group now commits with an epoch, and `norDoesOneThatNamesNoEpoch` has the commit without one, of which one case is the open bug `kafka-5`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.config.StoreKind;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,8 +14,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A primary answers a read or a take only once a follower has confirmed that it still leads. */
 class ConfirmedReadsTest {
+  /** Every turn must pass, but one shows nothing if the primary has given up before it is asked. */
   @Test
   void aPrimaryThatNoFollowerConfirmsHandsOutNothing(@TempDir Path dir) throws Exception {
+    boolean stillLed = false;
+    for (int turn = 0; turn < 5 && !stillLed; turn++) {
+      stillLed = askAPrimaryThatIsAlone(Files.createDirectory(dir.resolve("turn-" + turn)));
+    }
+  }
+
+  private static boolean askAPrimaryThatIsAlone(Path dir) throws Exception {
     try (var shard = new ThreeCopies(dir, StoreKind.QUEUE, TestNode.NO_TRIMMING)) {
       TestNode primary = shard.primary();
       primary.put("ann", 0, 1);
@@ -31,12 +40,14 @@ class ConfirmedReadsTest {
       var ack = primary.store().ack(List.of(Long.MAX_VALUE));
 
       assertThat(primary.count("ann")).isOne();
+      boolean stillLed = primary.name().equals(primary.store().primary());
       assertThatThrownBy(read::get).hasMessageContaining("It knows of none");
       assertThatThrownBy(take::get).hasMessageContaining("It knows of none");
       assertThatThrownBy(ack::get)
           .as("an id that it does not know")
           .isInstanceOf(ExecutionException.class);
       assertThat(primary.store().primary()).isNull();
+      return stillLed;
     }
   }
 
