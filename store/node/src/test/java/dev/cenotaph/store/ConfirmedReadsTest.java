@@ -40,7 +40,7 @@ class ConfirmedReadsTest {
       var ack = primary.store().ack(List.of(Long.MAX_VALUE));
 
       assertThat(primary.count("ann")).isOne();
-      boolean stillLed = primary.name().equals(primary.store().primary());
+      boolean stillLed = primary.store().leads();
       assertThatThrownBy(read::get).hasMessageContaining("It knows of none");
       assertThatThrownBy(take::get).hasMessageContaining("It knows of none");
       assertThatThrownBy(ack::get)
