@@ -6,7 +6,7 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 ## After the new write path, the shared nodes and the new stores
 
 Three testers each gave a few minutes to the new features, and reproduced eight bugs in the local fence, holds and Iceberg. So more are likely, and nobody has tried their fixes.
-They did not try replicas, search, moves, power loss or old disks with borrowed values, nor the shared fence log, the monthly report, TypeScript, or a recovery with a local fence.
+They did not try the monthly report, TypeScript, or a recovery with a local fence. The [recorded history](checks-from-outside.md#what-it-leaves-out) has tried borrowed values since, but never with bad blocks on two copies at once.
 [Several changed tests are weaker](bugs/changed-tests-of-the-write-path.md) than they were. The change to `PostgresFailoverTest` came after that review.
 
 The write path:
