@@ -1,26 +1,38 @@
 package dev.cenotaph.iceberg;
 
+import com.google.common.base.Strings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.ErrorHandlers;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.auth.AuthSession;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.ListNamespacesResponse;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The three calls that a hub makes to a REST catalog. Iceberg's {@code RESTCatalog} cannot add a
+ * The few calls that a hub makes to a REST catalog. Iceberg's {@code RESTCatalog} cannot add a
  * requirement to a commit, and would let the server name classes to load and addresses to call.
  * Thread-safe.
  */
@@ -47,7 +59,7 @@ final class Catalog implements Closeable {
         settings.token() == null ? Map.of() : Map.of("Authorization", "Bearer " + settings.token());
   }
 
-  private synchronized String path(String table) {
+  private synchronized ResourcePaths paths() {
     if (paths == null) {
       Map<String, String> asked = new HashMap<>();
       if (settings.warehouse() != null) {
@@ -65,13 +77,62 @@ final class Catalog implements Closeable {
       }
       paths = ResourcePaths.forCatalogProperties(config.merge(asked));
     }
-    return paths.table(TableIdentifier.parse(table));
+    return paths;
+  }
+
+  /** Every table that the token may see, in namespaces of any depth. */
+  Set<TableIdentifier> list() {
+    Set<TableIdentifier> tables = new LinkedHashSet<>();
+    Set<Namespace> seen = new HashSet<>();
+    Queue<Namespace> left = new ArrayDeque<>(within(Namespace.empty()));
+    while (!left.isEmpty()) {
+      Namespace next = left.remove();
+      if (seen.add(next)) {
+        pages(
+                paths().tables(next),
+                Map.of(),
+                ListTablesResponse.class,
+                ListTablesResponse::nextPageToken)
+            .forEach(page -> tables.addAll(page.identifiers()));
+        left.addAll(within(next));
+      }
+    }
+    return tables;
+  }
+
+  private List<Namespace> within(Namespace parent) {
+    return pages(
+            paths().namespaces(),
+            parent.isEmpty() ? Map.of() : Map.of("parent", String.join("\037", parent.levels())),
+            ListNamespacesResponse.class,
+            ListNamespacesResponse::nextPageToken)
+        .stream()
+        .flatMap(page -> page.namespaces().stream())
+        .toList();
+  }
+
+  private <T extends RESTResponse> List<T> pages(
+      String path, Map<String, String> query, Class<T> type, Function<T, @Nullable String> next) {
+    List<T> pages = new ArrayList<>();
+    Map<String, String> asked = new HashMap<>(query);
+    String token = "";
+    do {
+      asked.put("pageToken", token);
+      T page = client.get(path, asked, type, headers, ErrorHandlers.defaultErrorHandler());
+      pages.add(page);
+      token = Strings.nullToEmpty(next.apply(page));
+    } while (!token.isEmpty());
+    return pages;
   }
 
   TableMetadata load(String table) {
+    return load(TableIdentifier.parse(table));
+  }
+
+  TableMetadata load(TableIdentifier table) {
     return client
         .get(
-            path(table),
+            paths().table(table),
             Map.of("snapshots", "all"),
             LoadTableResponse.class,
             headers,
@@ -83,7 +144,7 @@ final class Catalog implements Closeable {
       String table, List<UpdateRequirement> required, List<MetadataUpdate> updates) {
     return client
         .post(
-            path(table),
+            paths().table(TableIdentifier.parse(table)),
             new UpdateTableRequest(required, updates),
             LoadTableResponse.class,
             headers,

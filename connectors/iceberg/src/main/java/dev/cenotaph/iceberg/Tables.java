@@ -1,27 +1,37 @@
 package dev.cenotaph.iceberg;
 
+import com.google.common.base.Splitter;
 import dev.cenotaph.iceberg.files.Storage;
 import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /** A lake's tables, and the connections that reach them. Thread-safe. */
 final class Tables implements Closeable {
+  /** A table property: the tables outside the settings that have none of its files, or a star. */
+  private static final String UNSHARED = "cenotaph.unshared-with";
+
   private final LakeSettings settings;
   private final Catalog catalog;
   private final Storage storage;
   private final Map<String, TableFiles> folders = new ConcurrentHashMap<>();
 
-  /** By a table's id, the sequence number through which it had only files of its own folder. */
-  private final Map<String, Long> ownThrough = new ConcurrentHashMap<>();
+  private record Imports(String file, long atMs, Set<String> paths) {}
+
+  /** Each table's files outside its own folder, in the state that was last listed. */
+  private final Map<TableIdentifier, Imports> imports = new ConcurrentHashMap<>();
 
   Tables(LakeSettings settings, Storage storage) {
     this.settings = settings;
@@ -45,41 +55,72 @@ final class Tables implements Closeable {
     return table;
   }
 
-  /**
-   * Throws if another table has imported any of a table's files. That table is refused, and it
-   * needs them in order to be mended.
-   */
+  /** Throws if another table of the catalog has any of a table's files, or cannot be read. */
   void requireNoneImported(Set<String> files, SealedTable from, Workers workers)
       throws InterruptedException {
-    for (String name : settings.tables().keySet()) {
-      if (!name.equals(from.name) && !Collections.disjoint(files, imported(name, workers))) {
+    Set<TableIdentifier> others = new LinkedHashSet<>();
+    settings.tables().keySet().forEach(name -> others.add(TableIdentifier.parse(name)));
+    others.addAll(mayShareWith(from));
+    others.remove(TableIdentifier.parse(from.name));
+    for (TableIdentifier other : others) {
+      if (!Collections.disjoint(files, imported(other, from, workers))) {
         throw new Tidy.Needed(
-            name
-                + " has imported some of its files, which are due to be deleted. Rewrite that table's files, and expire its older snapshots without deleting theirs");
+            other
+                + " has imported some of its files, which are due to be deleted. Rewrite that table's files and expire its older snapshots, or drop it. Do either without deleting files");
       }
     }
   }
 
-  private Set<String> imported(String name, Workers workers) throws InterruptedException {
+  private List<TableIdentifier> mayShareWith(SealedTable table) {
+    List<String> unshared =
+        Splitter.on(',').trimResults().splitToList(table.current().property(UNSHARED, ""));
+    if (unshared.contains("*")) {
+      return List.of();
+    }
+    try {
+      return catalog.list().stream().filter(one -> !unshared.contains(one.toString())).toList();
+    } catch (RuntimeException e) {
+      throw new Tidy.Needed(
+          "its old files stay until the catalog lists its tables, which may use them: %s. If none does, set the table's property %s to *"
+              .formatted(Failures.explain(e), UNSHARED));
+    }
+  }
+
+  private Set<String> imported(TableIdentifier name, SealedTable from, Workers workers)
+      throws InterruptedException {
     try {
       TableMetadata table = catalog.load(name);
       TableFiles io = new TableFiles(storage, table.location());
-      String id = table.uuid() + table.location();
-      long through = ownThrough.getOrDefault(id, -1L);
-      // Format 1 numbers no commit, and a restore takes numbers back.
-      boolean goesOn = through > 0 && through <= table.lastSequenceNumber();
-      Set<String> paths = Listing.of(table, goesOn ? through : -1, io, workers).files().keySet();
-      paths.removeIf(io::owns);
-      ownThrough.put(id, paths.isEmpty() ? table.lastSequenceNumber() : -1);
+      if (io.overlaps(from.io())) {
+        // As after register_table, it may have the manifests too.
+        Listing listing = Listing.of(table, -1, io, workers);
+        return listing.reachedFrom(listing.snapshots);
+      }
+      String file = table.metadataFileLocation();
+      Imports last = imports.get(name);
+      if (last != null && last.file.equals(file) && last.atMs == table.lastUpdatedMillis()) {
+        return last.paths;
+      }
+      Set<String> paths =
+          Listing.of(table, -1, io, workers).files().keySet().stream()
+              .filter(path -> !io.owns(path))
+              .collect(Collectors.toSet());
+      if (file != null) {
+        imports.put(name, new Imports(file, table.lastUpdatedMillis(), paths));
+      }
       return paths;
     } catch (NoSuchTableException dropped) {
       return Set.of();
     } catch (IOException | RuntimeException e) {
       throw new Tidy.Needed(
-          "its old files stay until "
-              + name
-              + ", which may use them, can be read: "
-              + Failures.explain(e));
+          "its old files stay until %s, which may use them, can be read: %s%s"
+              .formatted(
+                  name,
+                  Failures.explain(e),
+                  settings.tables().containsKey(name.toString())
+                      ? ""
+                      : ". If it uses none, add its name to the property %s of %s"
+                          .formatted(UNSHARED, from.name)));
     }
   }
 

@@ -1,8 +1,6 @@
 package dev.cenotaph.iceberg;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +16,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -274,19 +273,72 @@ class OwnersChangesTest {
     assertThat(pay.filesWith("ann")).isEmpty();
   }
 
-  @Test
-  void aTableOutsideTheSettingsKeepsTheFilesThatItImported() throws Exception {
-    Twins copy = new Twins(lake, "copy");
-    lake.covered.remove(copy.name);
-    var append = copy.table().newAppend();
+  private Table importInto(TestCatalog catalog, String name) {
+    Table copy = catalog.createTable(TableIdentifier.parse(name), Twins.SCHEMA, pay.table().spec());
+    var append = copy.newAppend();
     Twins.all(pay.table().newScan().planFiles()).forEach(task -> append.appendFile(task.file()));
     append.commit();
-    assertThat(copy.subjects()).hasSize(4);
+    return copy;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"db.copy, false", "other.deep.copy, false", "db.second, true"})
+  void aTableOutsideTheSettingsKeepsTheFilesThatItImported(String name, boolean registered)
+      throws Exception {
+    TableIdentifier id = TableIdentifier.parse(name);
+    Table copy =
+        registered
+            ? lake.catalog.registerTable(
+                id, lake.catalog.pointers.get(TableIdentifier.parse(pay.name)))
+            : importInto(lake.catalog, name);
+    lake.fence("ann");
+    TestHub hub = lake.hub();
+
+    Job.Report report = hub.round();
+
+    assertThat(Twins.all(IcebergGenerics.read(copy).build())).hasSize(4);
+    assertThat(report.faults()).singleElement().asString().contains(name + " has imported");
+    assertThat(report.clean()).isEqualTo(FencePoint.START);
+    lake.catalog.dropTable(id, false);
+    pay.assertClean(hub.round());
+    assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db.x, db.far", "*"})
+  void tablesThatCannotBeReadKeepTheFilesUntilTheOwnersAnswerForThem(
+      String answer, @TempDir Path far) throws Exception {
+    lake.catalog
+        .buildTable(TableIdentifier.parse("db.far"), Twins.SCHEMA)
+        .withLocation("file:" + far)
+        .create();
+    lake.catalog.lists = !answer.equals("*");
+    lake.fence("ann");
+    TestHub hub = lake.hub();
+
+    assertThat(hub.round().faults())
+        .singleElement()
+        .asString()
+        .contains(lake.catalog.lists ? "db.far" : "lists its tables", "cenotaph.unshared-with");
+    assertThat(pay.filesWith("ann")).isNotEmpty();
+
+    pay.table().updateProperties().set("cenotaph.unshared-with", answer).commit();
+    pay.assertClean(hub.round());
+    assertThat(pay.filesWith("ann")).isEmpty();
+  }
+
+  /** That table loses the files, which is outside the fault model. */
+  @Test
+  void anImportByAnotherCatalogLeavesTheCoveredTableWholeAndNoErasedRow(@TempDir Path far)
+      throws Exception {
+    try (TestCatalog other = new TestCatalog("file:" + far, lake.io)) {
+      importInto(other, "db.copy");
+    }
     lake.fence("ann");
 
-    lake.hub().round();
+    pay.assertClean(lake.hub().round());
 
-    expectedToFail("lake-13", () -> assertThatCode(copy::subjects).doesNotThrowAnyException());
+    assertThat(pay.filesWith("ann")).isEmpty();
   }
 
   /** The hub that expires it may stop as its commit lands, and leave the rest to another. */

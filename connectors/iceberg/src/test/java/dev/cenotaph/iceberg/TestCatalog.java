@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ import org.apache.iceberg.rest.RESTSerializers;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
 
 /** Iceberg's own REST handlers on loopback, over a map of each table's metadata file. */
 final class TestCatalog extends BaseMetastoreCatalog {
@@ -65,6 +67,7 @@ final class TestCatalog extends BaseMetastoreCatalog {
   final AtomicReference<Runnable> beforeSwap = new AtomicReference<>(() -> {});
 
   volatile boolean reusesNames;
+  volatile boolean lists = true;
 
   private final String warehouse;
   private final FileIO io;
@@ -119,8 +122,11 @@ final class TestCatalog extends BaseMetastoreCatalog {
     List<String> path =
         Splitter.on('/').omitEmptyStrings().splitToList(call.getRequestURI().getPath());
     byte[] body = call.getRequestBody().readAllBytes();
-    if (path.size() == 2) {
+    if (path.equals(List.of("v1", "config"))) {
       return ConfigResponse.builder().build();
+    }
+    if (path.size() < 5 && call.getRequestMethod().equals("GET")) {
+      return list(path, call.getRequestURI().getQuery());
     }
     if (path.size() == 4) {
       return CatalogHandlers.createTable(
@@ -129,7 +135,7 @@ final class TestCatalog extends BaseMetastoreCatalog {
     if (path.size() != 5) {
       return Map.of();
     }
-    TableIdentifier table = TableIdentifier.of(path.get(2), path.get(4));
+    TableIdentifier table = TableIdentifier.of(namespace(path.get(2)), path.get(4));
     return call.getRequestMethod().equals("POST")
         ? meddler.answer(
             true,
@@ -139,6 +145,37 @@ final class TestCatalog extends BaseMetastoreCatalog {
         : meddler.answer(
             false,
             () -> CatalogHandlers.loadTable(this, table, RESTCatalogProperties.SnapshotMode.ALL));
+  }
+
+  private static Namespace namespace(String levels) {
+    return Namespace.of(
+        Splitter.on('\037').omitEmptyStrings().splitToStream(levels).toArray(String[]::new));
+  }
+
+  /** Gives one table a page. */
+  private Object list(List<String> path, String query) {
+    if (!lists) {
+      throw new UnsupportedOperationException();
+    }
+    var asked = Splitter.on('&').withKeyValueSeparator('=').split(query);
+    if (path.size() == 2) {
+      List<String> parent = List.of(namespace(asked.getOrDefault("parent", "")).levels());
+      return Map.of(
+          "namespaces",
+          pointers.keySet().stream()
+              .map(table -> List.of(table.namespace().levels()))
+              .filter(
+                  one -> one.size() > parent.size() && one.subList(0, parent.size()).equals(parent))
+              .map(one -> one.subList(0, parent.size() + 1))
+              .distinct()
+              .toList());
+    }
+    var page = ListTablesResponse.builder();
+    listTables(namespace(path.get(2))).stream()
+        .filter(table -> table.name().compareTo(asked.getOrDefault("pageToken", "")) > 0)
+        .min(Comparator.comparing(TableIdentifier::name))
+        .ifPresent(table -> page.add(table).nextPageToken(table.name()));
+    return page.build();
   }
 
   @Override
@@ -193,7 +230,7 @@ final class TestCatalog extends BaseMetastoreCatalog {
 
   @Override
   public List<TableIdentifier> listTables(Namespace namespace) {
-    return List.copyOf(pointers.keySet());
+    return pointers.keySet().stream().filter(one -> one.namespace().equals(namespace)).toList();
   }
 
   @Override
