@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -41,6 +43,9 @@ final class OtherStates {
 
   /** How long a race's loser is kept if it has rows, in case a restore did come between. */
   private static final Duration LOSER_KEPT = Duration.ofHours(1);
+
+  /** An empty file in the hubs' folder, named for the time of a state that lies elsewhere. */
+  private static final Pattern MOVE = Pattern.compile("moved-at-([0-9]{1,18})");
 
   private record Version(String path, long atMs) {}
 
@@ -88,6 +93,28 @@ final class OtherStates {
     }
   }
 
+  /** Leaves word in a folder that the table went on elsewhere, where no listing would find it. */
+  static void noteMove(TableMetadata state, TableFiles left) {
+    String note =
+        SealedTable.ownFolder(left, state.uuid()) + "/moved-at-" + state.lastUpdatedMillis();
+    if (abandoned(state) != Long.MAX_VALUE && !left.newInputFile(note).exists()) {
+      try {
+        left.newOutputFile(note).create().close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static long lastMove(SealedTable table) throws IOException {
+    return table.io().list(table.ownFolder()).stream()
+        .map(path -> MOVE.matcher(TableFiles.nameOf(path)))
+        .filter(Matcher::matches)
+        .mapToLong(note -> Long.parseLong(note.group(1)))
+        .max()
+        .orElse(0);
+  }
+
   private static long abandoned(TableMetadata table) {
     return Objects.requireNonNullElse(Longs.tryParse(table.property(ABANDONED, "")), 0L);
   }
@@ -104,6 +131,12 @@ final class OtherStates {
     long abandoned = abandoned(table.current());
     if (abandoned == Long.MAX_VALUE) {
       return;
+    }
+    long moved = lastMove(table);
+    if (moved > abandoned) {
+      throw new Tidy.Needed(
+          "its metadata once left its folder, and the states that lie elsewhere may need files that are due to be deleted. If a restore undid the move, put the newer state back. Otherwise give them up by setting the table's property %s to %s"
+              .formatted(ABANDONED, moved));
     }
     OtherStates others = new OtherStates(table);
     List<TableMetadata> latestFirst = new ArrayList<>(others.ends.values());

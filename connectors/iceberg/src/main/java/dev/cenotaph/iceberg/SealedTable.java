@@ -52,11 +52,7 @@ final class SealedTable implements TableOperations {
   private final TableFiles files;
   private volatile TableMetadata current;
 
-  SealedTable(Catalog catalog, Storage storage, String name, LakeSettings.Columns names) {
-    this(catalog, storage, name, names, catalog.load(name));
-  }
-
-  private SealedTable(
+  SealedTable(
       Catalog catalog,
       Storage storage,
       String name,
@@ -96,7 +92,11 @@ final class SealedTable implements TableOperations {
    * metadata}. A table that is dropped and made again in its place gets another.
    */
   String ownFolder() {
-    return files.location() + "/data/cenotaph-" + UUID.fromString(identity.uuid);
+    return ownFolder(files, identity.uuid);
+  }
+
+  static String ownFolder(TableFiles files, String uuid) {
+    return files.location() + "/data/cenotaph-" + UUID.fromString(uuid);
   }
 
   String newFile(String extension) {

@@ -74,7 +74,7 @@ final class TableWork {
 
   /** Does all that is due, and returns the time at which more is. */
   long advance() throws IOException, InterruptedException {
-    SealedTable table = lake.load(name);
+    SealedTable table = lake.watch(name);
     if (!table.identity.equals(known) || (count != null && count.isAhead(table))) {
       // It may be another table, or an older state of this one.
       known = table.identity;

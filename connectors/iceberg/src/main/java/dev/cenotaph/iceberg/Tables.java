@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -28,6 +29,11 @@ final class Tables implements Closeable {
   private final Storage storage;
   private final Map<String, TableFiles> folders = new ConcurrentHashMap<>();
 
+  /** The folder that last had a table's metadata, and whether it has been told of a move. */
+  private record Home(String uuid, TableFiles io, boolean left) {}
+
+  private final Map<String, Home> homes = new ConcurrentHashMap<>();
+
   private record Imports(String file, long atMs, Set<String> paths) {}
 
   /** Each table's files outside its own folder, in the state that was last listed. */
@@ -41,9 +47,37 @@ final class Tables implements Closeable {
 
   /** Throws if it cannot be covered, as far as its metadata and the tables loaded so far show. */
   SealedTable load(String name) {
+    return load(name, state -> {});
+  }
+
+  /** As {@link #load(String)} for a hub's work, which leaves word of metadata that has moved. */
+  SealedTable watch(String name) {
+    return load(name, state -> noteIfMoved(name, state));
+  }
+
+  private void noteIfMoved(String name, TableMetadata state) {
+    String file = state.metadataFileLocation();
+    Home last = homes.get(name);
+    if (last == null || !last.uuid.equals(state.uuid())) {
+      last = new Home(state.uuid(), new TableFiles(storage, state.location()), false);
+    }
+    boolean away = file != null && !last.io.owns(last.io.spelling(file));
+    if (away && !last.left) {
+      OtherStates.noteMove(state, last.io);
+    }
+    homes.put(name, new Home(last.uuid, last.io, away));
+    TableFiles now = new TableFiles(storage, state.location());
+    if (file != null && now.owns(now.spelling(file))) {
+      homes.put(name, new Home(last.uuid, now, false));
+    }
+  }
+
+  private SealedTable load(String name, Consumer<TableMetadata> seen) {
+    TableMetadata state = catalog.load(name);
+    seen.accept(state);
     SealedTable table =
         new SealedTable(
-            catalog, storage, name, Objects.requireNonNull(settings.tables().get(name)));
+            catalog, storage, name, Objects.requireNonNull(settings.tables().get(name)), state);
     folders.put(name, table.io());
     folders.forEach(
         (other, files) -> {

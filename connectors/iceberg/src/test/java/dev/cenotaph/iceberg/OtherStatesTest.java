@@ -1,8 +1,6 @@
 package dev.cenotaph.iceberg;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.hub.connector.FencePoint;
@@ -196,11 +194,46 @@ class OtherStatesTest {
     pay.assertNoLoss();
   }
 
-  @Test
-  void aNewerStateThatLeftTheTablesFolderIsKept() throws Exception {
-    tryACatalogFromBeforeAMoveTo("file:" + folder.resolve("elsewhere"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewerStateThatLeftTheTablesFolderIsKept(boolean wholeTable) throws Exception {
+    TestHub watching = lake.hub();
+    watching.paused = true;
+    watching.turn();
+    var older = Map.copyOf(lake.catalog.pointers);
+    String elsewhere = "file:" + folder.resolve("elsewhere");
+    if (wholeTable) {
+      pay.table().updateLocation().setLocation(elsewhere).commit();
+    } else {
+      pay.table().updateProperties().set("write.metadata.path", elsewhere).commit();
+    }
+    watching.turn();
+    pay.append("ed");
+    var newer = Map.copyOf(lake.catalog.pointers);
 
-    expectedToFail("lake-12", () -> assertThatCode(pay::assertNoLoss).doesNotThrowAnyException());
+    lake.catalog.pointers.putAll(older);
+    Job.Report report = lake.hub().round();
+    var tried = Map.copyOf(lake.catalog.pointers);
+    lake.catalog.pointers.putAll(newer);
+
+    pay.assertNoLoss();
+    assertThat(report.clean()).isEqualTo(FencePoint.START);
+    lake.catalog.pointers.putAll(tried);
+    pay.giveUpAsAdvised(report);
+    assertARoundCleans();
+  }
+
+  /** The newer state loses files, which is outside the fault model. */
+  @Test
+  void aMoveThatNoHubSawLeavesTheRestoredStateWholeAndNoErasedRow() throws Exception {
+    var older = Map.copyOf(lake.catalog.pointers);
+    pay.table()
+        .updateProperties()
+        .set("write.metadata.path", "file:" + folder.resolve("elsewhere"))
+        .commit();
+    lake.catalog.pointers.putAll(older);
+
+    assertARoundCleans();
   }
 
   @ParameterizedTest
