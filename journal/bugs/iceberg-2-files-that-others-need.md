@@ -8,9 +8,11 @@ These came from a review of the fixes for lake-5 and lake-6. Each was reproduced
 |---|---|---|
 | lake-7 | A restored catalog that reuses file names overwrites the newer state's metadata, so a round deleted files that it needed. | Such a catalog is refused, unless the owners give up all other states. Manifest lists have unique names, but every refused commit of PyIceberg leaves one too, so they are no evidence. |
 | lake-8 | **A false "settled".** A backup was copied back over the table's folder. `Tidy` met the newer state and threw before the count was reported. So the erased rows were readable, no lapse was recorded, and no round began. | The count is reported first. A refused deletion only withholds the clean point, and counts and rounds go on. |
-| lake-9 | **A loss.** One covered table imported another's files. It was refused, but the other's round deleted the files. | `Tidy` first lists every other table in the settings, from the last commit at which it had only its own files. |
+| lake-9 | **A loss.** One covered table imported another's files. It was refused, but the other's round deleted the files. | `Tidy` first lists every other table in the settings. |
 | lake-10 | **A loss.** The newer state had changed `write.metadata.path`, so a round on the older one did not see it. | The whole folder of the table is listed. |
 | lake-11 | **A loss.** A tag that was made between the expiry's last load and its commit was dropped, since no requirement of the REST protocol says "no new reference". | `DroppedRefs` reads the metadata file before the expiry's, ahead of the count, and commits the snapshot and its tag again. The snapshot needs a new sequence number. Any hub can do it, so a crash between the two commits loses nothing. |
+| lake-12 | **A loss.** A round on a restored catalog broke a newer state whose metadata had left the table's folder. | A hub that sees the move leaves a file in the old folder, and `Tidy` then asks the owners. Refusing the moved table was not enough, since the restored one looks sound. |
+| lake-13 | **A loss.** A round deleted files that a table outside the settings had imported. A table in the same folder, as `register_table` makes, was also taken to have only its own files. | `Tidy` lists the whole catalog, and a table that it cannot read holds the files until the owners answer for it. Results are kept by metadata file, since a restored table can pass a remembered sequence number again. |
 | | A failed commit, or turning on `write.metadata.delete-after-commit.enabled` late, faulted the store until a property was set. | See below. |
 | | `reopened-rows old` left rows that have no generation. | `RowFences` asks for that answer. |
 
@@ -27,9 +29,8 @@ Both leave a state whose parent has another child. A line of two or more commits
 
 Time alone would not do, since a script can restore a catalog within a second. The hour covers such a trial. Waiting for a retry, as before, missed commits that add no snapshot and writers that never retry.
 
-## Open
+## Outside the fault model
 
-| Id | Bug | Why it is not fixed |
-|---|---|---|
-| lake-12 | A round on a restored catalog breaks a newer state whose metadata has left the table's folder. | Nothing in the folder points to it. |
-| lake-13 | A round deletes files that a table outside the settings has imported. | The hub would have to read every table of every catalog. Any expiry does the same. |
+- An import by another catalog's table leaves no trace in this one.
+- Neither does a move of the metadata that is undone before any hub looks. Data files that no state names would be a hint, but every failed job leaves those, and a move with no write leaves none.
+- Where the owners delete old metadata files, the second and third rules for a failed commit can lose their evidence. Reading `isLeftOver` shows that a longer line with no rows of its own is then given up too, as an ancestor. No test shows that case.
