@@ -1,7 +1,6 @@
 package dev.cenotaph.iceberg;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
@@ -32,7 +31,8 @@ final class DroppedRefs {
       return;
     }
     for (TableMetadata state = table.current(); !state.previousFiles().isEmpty(); ) {
-      String file = table.io().spelling(Iterables.getLast(state.previousFiles()).file());
+      var previous = state.previousFiles();
+      String file = table.io().spelling(previous.get(previous.size() - 1).file());
       Optional<TableMetadata> before =
           table.io().owns(file) ? OtherStates.read(table.io(), file) : Optional.empty();
       if (before.isEmpty()) {
