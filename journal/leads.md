@@ -18,7 +18,7 @@ The write path:
 - The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.
 - Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
 - A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it.
-- A short run with a purge every 20 s had four takeovers. The servers' CPU is 15% higher than before these steps, and reads are slower.
+- What a purge costs the tail has not been timed since [it was paced](requests-to-the-disk.md), and `restored-replica.json` has not been run with three copies and borrowed values. The servers' CPU is 15% higher than before these steps, and reads are slower.
 - A bad block in one of RocksDB's own files fails the merge that meets it, and the process then ended in one test. Whether the copy mends itself between such restarts was not tried.
 - `SalvageTest` once ended its JVM with status 70 on a loaded machine, and logged no cause. It passed the next 14 times.
 - JDK 25 without its ahead-of-time cache was no quicker in one run. The cache was not tried.
