@@ -11,7 +11,7 @@ They did not try the monthly report, TypeScript, or a recovery with a local fenc
 
 The write path:
 
-- At full size a write mostly [waits for the authority](three-zones.md#where-the-time-goes). Six takeovers in that run had no fault, and were not traced.
+- At full size half of a typical write is [not accounted for](three-zones.md#with-one-barrier-and-one-sync-for-each-node), and the tail follows machines that lose cores. Two runs at a third of the size had 13 and 15 takeovers with no fault, which were not traced.
 - [One beat for all nodes](warm-floor.md) has not been compared with lanes above 100,000 writes/s, nor across zones, where a member gets every node's round at once. Replicas' reads still cost a barrier each, and a member's one `frames` thread is 40% busy.
 - In memory, with eleven idle cores, a quiet second's p99 is 20 to 25 ms. The first measured second and the large subject's are [still the worst](bad-seconds.md).
 - A primary allocates about 2 KB a write, and a third of that is copies of messages (`Frame`, `FrameBuilder`). Cutting it would thin out its pauses. The simulation does not cover [forwarded uploads](uploads-ahead.md).

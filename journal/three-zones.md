@@ -9,7 +9,7 @@ On one machine 200,000 writes/s cost the servers 16 to 20 cores and 400 MB/s. So
 and tunnels take about a core on each machine. Thirty machines of eight cores would be half busy, and their disks hold a run's data.
 Five more machines carry the authority, and five the load.
 
-## The answer
+## The first answer
 
 Three copies carry a million writes a second through the loss of a zone, and no write fails or is lost. **They miss the 25 ms gate by 5 to 19 times.**
 With 405 shards most of a write's time is spent waiting for the authority.
@@ -73,6 +73,49 @@ Waits come from the nodes' histograms, and the machines' figures from `/proc`. T
 - So the first run with a fault stopped whole shards, and cut the power of all their copies at once. Nothing that was confirmed was lost.
 - In that run the zone did not start again for four minutes, because its bundles had been unpacked a minute earlier and never synced. The manual's command now syncs them.
 
+## With one barrier and one sync for each node
+
+The first table said that writes wait for the authority, so [a node now sends one round for all its copies](one-participant.md), and they share a sync. Relays are gone.
+The questions were what that gains at full size, how the cost grows from a third of the size, and what an authority 40 ms away costs.
+
+These runs are of `78db2fe6`, on 40 other machines of the same kind. The stores' zones were set 2 ms apart. The authority's five machines had only the network's own round trip, which was under that,
+and no zone was lost. Each row is one run, with its history checked, no violation and no failed write. The last two had 25 s of warm-up and 20 measured.
+
+| Run | Store machines, nodes, shards | Writes/s | p50, ms | p99, ms | Longest wait, ms | Takeovers |
+|---|--:|--:|--:|--:|--:|--:|
+| Full size | 30, 79, 400 | 999,594 | 38 to 47 | 103 to 424 | 1,106 | 0 |
+| A third of the writes and subjects | 12, 43, 125 | 333,043 | 25 to 27 | 116 to 134 | 492 | 5 to 13 |
+| The same, with the authority 40 ms away | | 332,970 | 111 to 114 | 220 to 296 | 588 | 0 |
+| And with leases of 10 s | | 332,913 | 108 to 114 | 158 to 287 | 1,098 | 15 |
+
+**The typical write at full size takes half as long as before, and the slowest hundredth is hardly better.** The gate is missed by 4 to 17 times.
+
+| | Limit | A third | Full size | Full size before |
+|---|--:|--:|--:|--:|
+| A write, typical and slowest 1%, ms | 6.3 | 26; 124 | 41; 193 | 81; 375 |
+| An erasure until it is complete, ms | 13 | 205; 525 | 242; 730 | 424; 1,123 |
+| A barrier's mean round trip, on the middle node, the 90th in 100 and the worst, ms | 2 | 3.2; 6.5; 11 | 6.2; 9.9; 13 | 34; 41; 59 |
+| A log's mean sync, likewise | 0.3 | 1.7; 3.7; 5.7 | 2.2; 4.7; 5.8 | 1.1; 2.9; 5.8 |
+| The mean wait of a node's loop for its turn, likewise | 0 | 0.5; 2.5; 10 | 0.7; 3.5; 16 | 0.5; 2.3; 28 |
+| Barriers a second | | 3,700 | 7,700 | 24,000 |
+| A store machine's eight cores: computing | | 28% | 26% | 31% |
+| … in the kernel | | 29% | 29% | 26% |
+| … idle while the disk works | | 4% | 4% | 3% |
+| … idle otherwise | | 30% | 30% | 30% |
+| … taken by the host | | 7% | 10% | 8% |
+| A store machine's disk: MB/s, requests a second, time busy | 41 MB/s | 62; 5,700; 49% | 70; 5,700; 53% | 84; 5,800; 45% |
+| A member's eight cores: busy, and taken by the host | | 38%; 5% | 46%; 4% | 61%; 14% |
+
+The first two rows are the middle load machine's. The times at which each store verified were not collected again.
+
+- **The cost grows a little slower than the load.** Three times the writes took 2.4 times the stores' cores, 131 against 55.
+- **Half of a typical write is not accounted for.** Two barriers, two syncs and the beat come to about 21 ms of the 41. The rest is between the client and the primary, or between the copies, and was not traced.
+  The load machines had 2 to 4 idle cores, and sent 3 to 17 ms late at p99.
+- **The last are again the machines that lost cores.** The three worst nodes for barriers and for their loops were on one machine that lost 2.3 of its eight. At a third, they were on two machines that each had a node of the ledger and one of search.
+  The five load machines drive different shards, and their p99s differ by four times. In the last 20 s, most seconds' p99 was 60 to 190 ms.
+- **A far authority costs two round trips**, the barrier's and the mark's, and part of a third in waiting for the round before. We expected a lease to spare the first. It does not, since a store uses its lease only when the authority is silent.
+- Two of the smaller runs had takeovers with no fault. Their logs were not kept, so the cause is unknown.
+
 ## Not run
 
-A third of the size, the authority 40 ms away with and without a lease, and the same runs without relays. The last matters most, since a relay's hop is inside the barrier's 34 ms.
+The loss of a zone on this code, and the 400 systems beside these writes. Relays were removed by reasoning, and never timed on against off.

@@ -52,7 +52,7 @@ Another model that wrote none of the changes read every change to an existing te
 | `DutyCycleTest.aStepThatWasHeldUp…` | Steps of a second let any limit from 9 to 10 s pass. | Restored to 10 ms, and still quick. |
 | `LargeValueTest.aFollowerHasItBeforeItsFrame…` (new) | It repeats the upload for up to a minute, so it shows that some value arrives early, and not that each does. Each upload's bytes are checked. | Open. It needs a way to set how long the primary waits. |
 | `lake.py` and `examples/iceberg/story.py` | Their catalog reuses file names, so they set `cenotaph.abandoned-until-ms` to its greatest value. No real catalog therefore meets the check of a table's other states. | Open. It needs a catalog with unique names. |
-| `record/record.py` (new), the purge | Its wait fell from 300 s to 200, or 75 in a large run, and a timeout is now passed over. So "a purge on request ends" cannot fail on one that hangs. | Open. A small run should fail there. |
+| `record/record.py` (new), the purge | Its wait fell from 300 s to 200, or 75 in a large run, and a timeout is now passed over. So "a purge on request ends" cannot fail on one that hangs. | A small run has its 300 s again, and fails there. A large run still judges only the copies that have purged. |
 | `record/` (new), leases and rulings | `--lease` now covers only stores with three copies, and no longer `"use": "outage"`. An erasure counts as requested if the audit trail's recovery event says so. | Open. The check should take rulings from what it told the recovery. |
 | The simulation | `SimEngine` now counts without a commit, so its built-in stores no longer commit before they count. | It follows the built-in engines. The simulated databases still commit first. |
 

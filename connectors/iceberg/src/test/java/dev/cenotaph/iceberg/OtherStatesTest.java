@@ -1,6 +1,8 @@
 package dev.cenotaph.iceberg;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.hub.connector.FencePoint;
@@ -223,7 +225,13 @@ class OtherStatesTest {
     assertARoundCleans();
   }
 
-  /** The newer state loses files, which is outside the fault model. */
+  @Test
+  void soIsOneWhoseMoveNoHubSaw() throws Exception {
+    tryACatalogFromBeforeAMoveTo("file:" + folder.resolve("elsewhere"));
+
+    expectedToFail("lake-12", () -> assertThatCode(pay::assertNoLoss).doesNotThrowAnyException());
+  }
+
   @Test
   void aMoveThatNoHubSawLeavesTheRestoredStateWholeAndNoErasedRow() throws Exception {
     var older = Map.copyOf(lake.catalog.pointers);
