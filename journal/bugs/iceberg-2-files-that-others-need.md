@@ -11,7 +11,7 @@ These came from a review of the fixes for lake-5 and lake-6. Each was reproduced
 | lake-9 | **A loss.** One covered table imported another's files. It was refused, but the other's round deleted the files. | `Tidy` first lists every other table in the settings. |
 | lake-10 | **A loss.** The newer state had changed `write.metadata.path`, so a round on the older one did not see it. | The whole folder of the table is listed. |
 | lake-11 | **A loss.** A tag that was made between the expiry's last load and its commit was dropped, since no requirement of the REST protocol says "no new reference". | `DroppedRefs` reads the metadata file before the expiry's, ahead of the count, and commits the snapshot and its tag again. The snapshot needs a new sequence number. Any hub can do it, so a crash between the two commits loses nothing. |
-| lake-12 | **A loss.** A round on a restored catalog broke a newer state whose metadata had left the table's folder. | A hub that sees the move leaves a file in the old folder, and `Tidy` then asks the owners. Refusing the moved table was not enough, since the restored one looks sound. |
+| lake-12 | **A loss.** A round on a restored catalog broke a newer state whose metadata had left the table's folder. | A hub that sees the move leaves a file in the old folder, and `Tidy` then asks the owners. Refusing the moved table was not enough, since the restored one looks sound. **Still open** for a move that no hub saw, and by reading for a history that `delete-after-commit` has removed. |
 | lake-13 | **A loss.** A round deleted files that a table outside the settings had imported. A table in the same folder, as `register_table` makes, was also taken to have only its own files. | `Tidy` lists the whole catalog, and a table that it cannot read holds the files until the owners answer for it. Results are kept by metadata file, since a restored table can pass a remembered sequence number again. |
 | | A failed commit, or turning on `write.metadata.delete-after-commit.enabled` late, faulted the store until a property was set. | See below. |
 | | `reopened-rows old` left rows that have no generation. | `RowFences` asks for that answer. |

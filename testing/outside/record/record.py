@@ -234,7 +234,8 @@ class Run:
         c = self.cluster
         self.tell("look")
         # A large store may need longer. Only the copies that say they have purged are judged.
-        with contextlib.nullcontext() if self.small else contextlib.suppress(subprocess.TimeoutExpired):
+        excused = () if self.small else (subprocess.TimeoutExpired,)
+        with contextlib.suppress(*excused):
             done = c.cli("purge", "--wait", timeout=300 if self.small else 75)
             self.note("purged", code=done.returncode, said=said(done))
         self.tell("proof")
