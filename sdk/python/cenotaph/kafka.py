@@ -147,20 +147,13 @@ class KafkaGate:
         was sent before its producer used the gate. It counts as generation 1.
         """
         _require_own_offsets(consumer)
-        before = _positions(consumer)
         polled = consumer.consume(most, timeout_s)
         messages = [message for message in polled if not message.error()]
         try:
             for error in filter(None, (message.error() for message in polled)):
                 if error.code() != KafkaError._PARTITION_EOF:
                     raise KafkaException(error)
-            # A position also passes aborted records. One that has not moved may predate a seek.
-            passed = {
-                place: now
-                for place, now in _positions(consumer).items()
-                if place in before and now.offset != before[place].offset and now.offset >= 0
-            }
-            return self._screen(consumer, messages, subject_of, passed)
+            return self._screen(consumer, messages, subject_of, _positions(consumer))
         except BaseException:
             firsts = {_place(message): message for message in reversed(messages)}
             for message in firsts.values():
@@ -325,7 +318,9 @@ def _at(message: Message, ahead: int = 0) -> TopicPartition:
 
 
 def _positions(consumer: Consumer) -> dict[tuple[str, int], TopicPartition]:
-    return {(one.topic, one.partition): one for one in consumer.position(consumer.assignment())}
+    """A position also passes aborted records. A seek or a new assignment leaves none."""
+    positions = consumer.position(consumer.assignment())
+    return {(one.topic, one.partition): one for one in positions if one.offset >= 0}
 
 
 def _go_back(consumer: Consumer, message: Message) -> None:

@@ -140,6 +140,9 @@ export class KafkaGate {
    * Call it in `eachBatch`, with `eachBatchAutoResolve: false`. It gives `handle` the records of
    * live subjects, and then resolves them and those that it left out. `subjectOf` says whose a
    * record is that was sent before its producer used the gate. It counts as generation 1.
+   *
+   * Set `autoCommitThreshold: 1` too. KafkaJS shows `eachBatch` no batch of aborted records or
+   * markers alone, and otherwise commits past one only with the next job.
    */
   async poll<M extends KafkaMessage>(
     { batch, resolveOffset }: KafkaBatch<M>,

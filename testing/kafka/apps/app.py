@@ -25,6 +25,19 @@ class Stalling(Producer):
         super().produce(*arguments, **options)
 
 
+class Patient(Consumer):
+    """Its first poll lasts from before it has a partition until that partition's end."""
+
+    waits = True
+
+    def consume(self, *arguments):
+        polled = super().consume(*arguments)
+        while Patient.waits and not any(message.error() for message in polled):
+            polled += super().consume(*arguments)
+        Patient.waits = False
+        return polled
+
+
 def work():
     client.update({"group.id": "workers", "auto.offset.reset": "earliest"})
     try:
@@ -53,7 +66,7 @@ def work():
 def follow():
     """Works until it is killed, and so has a group of its own."""
     client.update({"group.id": topic, "auto.offset.reset": "earliest"})
-    consumer = Consumer({**client, "enable.auto.offset.store": False})
+    consumer = Patient({**client, "enable.auto.offset.store": False, "enable.partition.eof": True})
     consumer.subscribe([topic])
     while True:
         polled = gate.poll(consumer, timeout_s=0.2)

@@ -54,6 +54,7 @@ async function work() {
   await new Promise<void>((done) =>
     consumer.run({
       eachBatchAutoResolve: false,
+      autoCommitThreshold: 1,
       async eachBatch(payload) {
         try {
           await gate.poll(

@@ -60,6 +60,7 @@ class KafkaLibrariesCheck extends KafkaFixture {
       throws Exception {
     String ann = "ann-" + topic;
     String cy = "cy-" + topic;
+    String di = "di-" + topic;
     stage.join(topic, 1, topic);
     Process stalled = start(topic, "transact", ann, "bo");
     assertThat(stalled.inputReader(UTF_8).readLine()).isEqualTo("judged");
@@ -75,6 +76,11 @@ class KafkaLibrariesCheck extends KafkaFixture {
     try {
       assertThat(worker.inputReader(UTF_8).readLine()).isEqualTo("bo 1");
       cluster.awaitComplete(cluster.erase(cy));
+      assertThat(stage.raw(topic)).isEmpty();
+
+      // The worker has caught up, so these come to it with no job beside them.
+      assertThat(linesOf(start(topic, "abort", di))).containsExactly("sent");
+      cluster.awaitComplete(cluster.erase(di));
       assertThat(stage.raw(topic)).isEmpty();
     } finally {
       worker.destroyForcibly();
