@@ -126,6 +126,11 @@ public abstract class AttachedBank {
     position = installed;
   }
 
+  /** The position of the newest fence. */
+  public final long logPosition() {
+    return position;
+  }
+
   public final void fence(String subject, long generation) throws IOException {
     Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
     store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());

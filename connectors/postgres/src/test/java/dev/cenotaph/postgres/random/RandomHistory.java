@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.random.RandomWrites.Write;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -32,6 +37,9 @@ abstract class RandomHistory extends AttachedBank {
 
   /** PostgreSQL's own refusals, by a foreign key or a unique one. RESTRICT has its own from 18. */
   private static final Set<String> CONSTRAINTS = Set.of("23503", "23505", "23001");
+
+  /** Each erasure's position in the fence log. */
+  private final BiMap<Fence, Long> tombstones = HashBiMap.create();
 
   final List<String> log = new ArrayList<>();
   final List<Owner> erased = new ArrayList<>();
@@ -164,10 +172,26 @@ abstract class RandomHistory extends AttachedBank {
   void advance(int subject) throws Exception {
     long generation = model.generation(subject) + 1;
     log.add("-- fence " + schema.subject(subject) + " at " + generation);
-    fence(schema.subject(subject), generation);
-    model.generations.put(subject, generation);
+    install(subject, generation);
     conceal();
     checkEverything();
+  }
+
+  final void install(int subject, long generation) throws IOException {
+    String id = schema.subject(subject);
+    fence(id, generation);
+    model.generations.put(subject, generation);
+    if (Generations.isTombstone(generation)) {
+      tombstones.put(
+          Fence.newBuilder().setSubject(id).setGeneration(generation).build(), logPosition());
+    }
+  }
+
+  /** The authority's answer about every erasure so far, which a node gets before it sweeps. */
+  final void answerThatNothingIsHeld() throws IOException {
+    log.add("-- no holds");
+    renew();
+    store.engine().heedHolds(tombstones.inverse(), Positions.NONE, 0);
   }
 
   final void conceal() throws IOException {

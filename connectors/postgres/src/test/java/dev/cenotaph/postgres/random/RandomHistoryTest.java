@@ -143,11 +143,11 @@ class RandomHistoryTest extends RandomHistory {
     model = dumped;
     for (var subject : generations.entrySet()) {
       while (model.generation(subject.getKey()) < subject.getValue()) {
-        long next = model.generation(subject.getKey()) + 1;
-        fence(schema.subject(subject.getKey()), next);
-        model.generations.put(subject.getKey(), next);
+        install(subject.getKey(), model.generation(subject.getKey()) + 1);
       }
     }
+    // Rows that are past their date wait for this after a restore, as RestoredHoldTest shows.
+    answerThatNothingIsHeld();
     conceal();
     checkEverything();
     sweep();
