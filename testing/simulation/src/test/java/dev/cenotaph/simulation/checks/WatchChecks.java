@@ -51,11 +51,20 @@ public final class WatchChecks {
     List<Planting> noticed = plantings.stream().filter(Planting::noticed).toList();
     return erasure -> {
       started.stream()
-          // A copy may have been deleted since, though its simulated disks remain.
-          .filter(node -> nodes.contains(node) && node.rewoundAt() < askedAt)
+          .filter(node -> hasFiles(node) && node.rewoundAt() < askedAt)
           .forEach(node -> checkPurge(node, erasure));
-      noticed.forEach(planting -> checkLapse(planting, erasure));
+      noticed.stream()
+          .filter(planting -> hasFiles(planting.node))
+          .forEach(planting -> checkLapse(planting, erasure));
     };
+  }
+
+  /**
+   * A move deletes a copy's files by taking it out of the nodes, though its simulated disks remain.
+   * A copy that has left its shard but is not deleted yet is still among them.
+   */
+  private boolean hasFiles(StoreHost node) {
+    return nodes.contains(node);
   }
 
   /** A planted row that a node in service still holds. */
