@@ -69,6 +69,23 @@ cost the kernel, but the rise was not taken apart. In the best run, 54 of the 60
 On another machine, `a2878b2c` had a worst store's p99 of 410 ms in a whole run. A short run with a purge every 20 s had 634 ms, 1,975 bytes a write and **four takeovers**.
 It had no run of the earlier code beside it. In memory it had a p50 of 10.1 and a p99 of 35.
 
+## After fewer requests to the disk, ranked threads and one beat
+
+These are whole runs of `0f6d63b1` for 60 s, on two machines, with no earlier build beside them. [The manual](../../docs/performance.md) has their other figures.
+
+| | Worst store's p99 | Seconds with a p99 over 25 | The first three seconds' p99 | Waited | Machine |
+|---|--:|--:|--:|--:|--:|
+| Disk, 25,000/s | 22.9 | 2 | 67, 28, 20 | 8 | 2 |
+| Disk, 50,000/s | 29.7 | 7 | 89, 51, 25 | 61 | 1 |
+| Disk, 100,000/s | 257 | Most | 487, 411, 183 | 252 | 1 |
+| Disk, 200,000/s | 155 | Most | 241, 186, 106 | 4 | 1 |
+| Memory, 200,000/s | 21.8 | 3 | 59, 44, 19 | 6 | 1 |
+| Memory, 200,000/s | 36.4 | 12 | 111, 66, 44 | 34 | 2 |
+| Memory, 200,000/s | 55.5 | 11 | 128, 91, 91 | 33 | 2 |
+
+Two of them are the first whole runs with three copies to pass every gate. The last 30 s of most runs are within it, so **the first seconds now decide the result**.
+The servers take 13.9 cores at 25,000 writes/s and 19.1 at 200,000, so the cost is mostly fixed: about 13 cores, and 30 CPU-s for each further million.
+
 ## What stands in the way
 
 1. **The floor.** With no disk and nine idle cores, a warm second's p99 is 18 to 29 ms. That is the clients' beat, the gaps between rounds, and waits for a core.
