@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.Coverage;
 import dev.cenotaph.protocol.v1.Directives;
@@ -17,6 +18,7 @@ import dev.cenotaph.protocol.v1.OtherSubject;
 import dev.cenotaph.protocol.v1.PositionSet;
 import dev.cenotaph.protocol.v1.Remainder;
 import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -106,15 +108,22 @@ public final class Inspections {
   void inspect(List<Sweep> sweeps, Worker worker, Positions progress, Consumer<Result> then) {
     Inspector inspector = tools.surveyor().inspector();
     List<Sweep> swept = sweeps.stream().filter(Sweep::verifiable).toList();
-    if (inspector == null || !inspector.hasFindings() || swept.isEmpty()) {
-      then.accept(Result.NONE);
-      return;
-    }
     Consumer<Exception> failed =
         error -> {
           swept.forEach(sweep -> sweep.error = "The check failed: " + Receipts.describe(error));
           then.accept(Result.NONE);
         };
+    if (inspector == null || !inspector.hasFindings() || swept.isEmpty()) {
+      // A fault withdraws confirmations when it begins. If one came before its end had been seen,
+      // the same fault could return unnoticed.
+      List<StoreFault> known = tools.surveyor().knownFaults();
+      if (known.isEmpty()) {
+        then.accept(Result.NONE);
+      } else {
+        failed.accept(new StoreFaultException(known));
+      }
+      return;
+    }
     worker.call(
         () -> look(inspector, swept),
         seen -> {

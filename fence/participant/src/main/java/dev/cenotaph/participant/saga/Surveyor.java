@@ -100,6 +100,11 @@ public final class Surveyor {
     return survey;
   }
 
+  /** Those of the last survey that stop confirmations. It never blocks. */
+  List<StoreFault> knownFaults() {
+    return StoreFaults.stopping(last.getFaultsList());
+  }
+
   /** By the last survey. */
   long stalledBy() {
     return last.getStalledBy();

@@ -61,6 +61,7 @@ final class Books implements RetainingEngine, Inspector, RowScan, Purger {
   final Set<String> blocked = new HashSet<>();
   Data data = new Data();
   boolean sparesDueRows;
+  boolean hasFindings = true;
   long sweeps;
 
   /** If it is not 0, no row is kept for longer than this after its erasure. */
@@ -152,6 +153,11 @@ final class Books implements RetainingEngine, Inspector, RowScan, Purger {
     tables.forEach(
         table -> survey.addTablesBuilder().setTable(table).setRule(CoveredTable.Rule.KEEP));
     return survey.build();
+  }
+
+  @Override
+  public boolean hasFindings() {
+    return hasFindings;
   }
 
   @Override

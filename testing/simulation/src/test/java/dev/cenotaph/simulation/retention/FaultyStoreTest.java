@@ -51,6 +51,24 @@ class FaultyStoreTest extends Scenario {
     assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
   }
 
+  /** A fault withdraws only when it begins, so one that seems to go on would withdraw nothing. */
+  @Test
+  void aStoreWithNothingToInspectConfirmsNothingUntilItsFaultIsSeenToEnd() {
+    books.hasFindings = false;
+    long id = bank.erase("ann");
+    pass(10);
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+
+    bank.addFault(Kind.UNCLASSIFIED_TABLE, true);
+    books.data.faults.replaceAll(fault -> fault.toBuilder().setSweepsGoOn(true).build());
+    pass(60);
+    assertThat(stage(id)).isEqualTo(Stage.PENDING);
+
+    books.data.faults.clear();
+    pass(4);
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+  }
+
   @Test
   void aStoreThatSweepsLateIsToldWhenTheSubjectWasErased() {
     books.keepsForMs = 100_000;
