@@ -122,6 +122,11 @@ public final class Participant implements FenceSource {
     return parts.contact.silence();
   }
 
+  /** Whether the authority has said that this process can witness a change for its node. */
+  public boolean isWitness() {
+    return parts.witness.counts();
+  }
+
   @Override
   public Identity identity() {
     return identity;

@@ -103,6 +103,22 @@ class WitnessTest {
     assertThat(asked()).hasSize(3).allMatch(call -> shards(call).equals(List.of(5, 6)));
   }
 
+  @Test
+  void itsMarkCountsFromTheFirstAnswerThatSaysSo() {
+    Witness witness = shared(0);
+    assertThat(witness.counts()).isFalse();
+
+    answer(AttestReply.newBuilder().setOffRoll(true));
+    assertThat(witness.counts()).isFalse();
+
+    // A member of 0.5.0 answers so too.
+    answer(AttestReply.newBuilder());
+    assertThat(witness.counts()).isTrue();
+
+    answer(AttestReply.newBuilder().setOffRoll(true));
+    assertThat(witness.counts()).as("after an answer from a member that lags").isTrue();
+  }
+
   /** Starts the node afresh with one copy, whose participant makes its own witness. */
   private void runAlone(int shard) {
     loop = new ManualLoop();
@@ -125,9 +141,13 @@ class WitnessTest {
   }
 
   private void give(Mark mark) {
+    answer(AttestReply.newBuilder().setNewest(mark));
+  }
+
+  private void answer(AttestReply.Builder reply) {
     var open = List.copyOf(authority.attestations);
     authority.attestations.clear();
-    open.forEach(call -> call.reply().complete(AttestReply.newBuilder().setNewest(mark).build()));
+    open.forEach(call -> call.reply().complete(reply.build()));
     pass();
   }
 

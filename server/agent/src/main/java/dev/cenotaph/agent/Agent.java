@@ -53,6 +53,21 @@ public final class Agent {
     void addTo(Routes routes, Supplier<Access> access);
   }
 
+  /** An operator may stop the agent in charge as soon as the other says that it is ready. */
+  private enum Standby {
+    READY("standing by"),
+    NO_WITNESS(
+        "waiting to count as a witness. The authority's nodes must know of this agent, and the"
+            + " other agent must run meanwhile"),
+    NO_HEARTBEAT("waiting for the heartbeat of the other agent, which has a different server");
+
+    final String words;
+
+    Standby(String words) {
+      this.words = words;
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -75,7 +90,9 @@ public final class Agent {
   private final AgentFences fences;
   private volatile @Nullable AgentIncarnation incarnation;
   private volatile String trouble = "it is starting";
-  private volatile boolean standingBy;
+
+  /** Null unless it is watching the other agent's heartbeat. */
+  private volatile @Nullable Standby standby;
 
   /** An interrupt alone is not enough, because a store's driver may swallow it. */
   private volatile boolean stopping;
@@ -108,7 +125,7 @@ public final class Agent {
         "%s is not a node of an external store",
         config.name());
     Agent agent = new Agent(node, opener, !front.equals(NO_FRONT));
-    Gauge.builder("cenotaph.agent.standing.by", () -> agent.standingBy ? 1 : 0)
+    Gauge.builder("cenotaph.agent.standing.by", () -> agent.standby == Standby.READY ? 1 : 0)
         .register(node.meters());
     Closer closer = Closer.create();
     try {
@@ -128,7 +145,7 @@ public final class Agent {
               node,
               agent::serving,
               routes -> {
-                new AgentRoutes(reads, () -> agent.standingBy, agent::serving).addTo(routes);
+                new AgentRoutes(reads, agent::waiting, agent::serving).addTo(routes);
                 front.addTo(routes, () -> agent.current().access());
               });
       closer.register(http::close);
@@ -152,12 +169,18 @@ public final class Agent {
     return now != null && now.serving();
   }
 
+  private Optional<String> waiting() {
+    return Optional.ofNullable(standby).map(now -> now.words);
+  }
+
   private AgentIncarnation current() {
     AgentIncarnation now = incarnation;
     if (now == null) {
       throw new GateClosedException(
           GateClosedException.Kind.UNVERIFIED,
-          standingBy ? "This agent is standing by" : "The agent has no store: " + trouble);
+          waiting()
+              .map(words -> "This agent is " + words)
+              .orElse("The agent has no store: " + trouble));
     }
     return now;
   }
@@ -217,18 +240,32 @@ public final class Agent {
     }
     takeover.restart();
     String beat = store.lastBeat();
-    LOG.info("{} is standing by", node.config().name());
-    standingBy = true;
     node.trouble().set("");
     try {
       while (!takeover.due(beat, silence(follower), System.nanoTime())) {
+        announce(readiness(follower));
         rest(POLL);
         beat = store.lastBeat();
       }
     } finally {
-      standingBy = false;
+      standby = null;
     }
     LOG.info("No agent is at work on the store, so {} takes over", node.config().name());
+  }
+
+  /** One that is no witness yet takes over all the same, since that keeps the store open. */
+  private Standby readiness(Participant follower) {
+    if (takeover.held()) {
+      return Standby.NO_HEARTBEAT;
+    }
+    return follower.isWitness() ? Standby.READY : Standby.NO_WITNESS;
+  }
+
+  private void announce(Standby now) {
+    if (now != standby) {
+      standby = now;
+      LOG.info("{} is {}", node.config().name(), now.words);
+    }
   }
 
   /** A recovery stands in for the authority. */

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -20,12 +21,12 @@ import java.util.function.Supplier;
 /** An agent's HTTP API: its status, and a subject's raw row count. */
 final class AgentRoutes {
   private final GatedReads reads;
-  private final BooleanSupplier standingBy;
+  private final Supplier<Optional<String>> waiting;
   private final BooleanSupplier serving;
 
-  AgentRoutes(GatedReads reads, BooleanSupplier standingBy, BooleanSupplier serving) {
+  AgentRoutes(GatedReads reads, Supplier<Optional<String>> waiting, BooleanSupplier serving) {
     this.serving = serving;
-    this.standingBy = standingBy;
+    this.waiting = waiting;
     this.reads = reads;
   }
 
@@ -41,8 +42,9 @@ final class AgentRoutes {
   }
 
   private Object status() {
-    if (standingBy.getAsBoolean()) {
-      return Map.of("not_serving", "standing by");
+    Optional<String> asStandby = waiting.get();
+    if (asStandby.isPresent()) {
+      return Map.of("not_serving", asStandby.get());
     }
     Participant.Status status = reads.status();
     ObjectNode body = Json.MAPPER.valueToTree(status);

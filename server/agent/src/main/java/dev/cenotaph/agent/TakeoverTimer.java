@@ -51,6 +51,11 @@ final class TakeoverTimer {
     needsBeat = true;
   }
 
+  /** Whether it is still waiting for that heartbeat. */
+  boolean held() {
+    return needsBeat;
+  }
+
   /** {@code silence} is how long ago this agent heard the authority, if it has. */
   boolean due(String beat, Optional<Duration> silence, long nowNanos) {
     boolean moved = !beat.equals(lastBeat);

@@ -98,6 +98,7 @@ public final class Witness {
   private boolean together;
   private volatile Mark saved = Mark.getDefaultInstance();
   private volatile boolean forgotten;
+  private volatile boolean counts;
   private boolean saving;
 
   /**
@@ -136,6 +137,11 @@ public final class Witness {
    */
   boolean forgotten() {
     return forgotten;
+  }
+
+  /** Whether some member has answered that this process's mark counts. Any thread may call. */
+  public boolean counts() {
+    return counts;
   }
 
   private void regroupSoon() {
@@ -206,6 +212,8 @@ public final class Witness {
       return;
     }
     forgotten = reply.getForgotten();
+    // A member that lags does not take back what another has said.
+    counts = counts || !(forgotten || reply.getOffRoll());
     if (reply.getNewest().getNumber() > saved.getNumber()) {
       save(reply.getNewest(), copy);
     }

@@ -12,6 +12,7 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Electors;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import java.time.Duration;
 import java.util.Set;
@@ -66,6 +67,17 @@ final class Electorate {
   static boolean isNew(View view) {
     SavedControls saved = view.controls().saved();
     return saved.getElectors().getNodesCount() == 0 && saved.getIdLeapsCount() == 0;
+  }
+
+  /** Whether the rolls have yet to let a node's second agent witness in the first one's place. */
+  boolean lacksSecondAgent(View view, String node) {
+    Rolls rolls = Rolls.of(view, secondAgents);
+    String agent = NodeSpec.standbyName(node);
+    // The first electors leave out an agent that has no mark.
+    boolean unsettled = rolls.electors().isEmpty() && view.controls().level() >= Levels.OF_0_6;
+    return rolls.each().stream()
+        .filter(roll -> Quorums.needsSecondAgent(roll, node))
+        .anyMatch(roll -> unsettled || !roll.contains(agent));
   }
 
   /** For when a node has shown its mark, or the state has changed. */

@@ -53,6 +53,11 @@ public final class Quorums {
         && most(ofOnlyStore(roll), vouching);
   }
 
+  /** Whether this roll would have a use for the node's second agent. */
+  static boolean needsSecondAgent(Set<String> roll, String node) {
+    return roll.contains(node) && stores(nodes(roll)) == 1;
+  }
+
   /** The highest mark that half of the nodes hold. */
   private static long byHalf(Set<String> nodes, ToLongFunction<String> holds) {
     long[] marks = nodes.stream().mapToLong(holds).sorted().toArray();

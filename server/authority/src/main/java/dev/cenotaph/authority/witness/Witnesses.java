@@ -87,7 +87,11 @@ public final class Witnesses {
   /**
    * @param mayGive whether the node may be given this member's newest mark
    */
-  private record Call(Mark shown, boolean mayGive, CompletableFuture<AttestReply> reply) {}
+  private record Call(Attestation request, boolean mayGive, CompletableFuture<AttestReply> reply) {
+    Mark shown() {
+      return request.getMark();
+    }
+  }
 
   private final Loop loop;
   private final Replica replica;
@@ -348,13 +352,13 @@ public final class Witnesses {
       List<Attestation> copies, boolean mayGive, Access ready) {
     Attestation request = copies.get(0);
     Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node(contactDueAt));
-    Call call = new Call(request.getMark(), mayGive, new CompletableFuture<>());
+    Call call = new Call(request, mayGive, new CompletableFuture<>());
     node.open.values().removeIf(old -> old.reply.isDone());
     Call earlier = node.open.put(request.getBootId(), call);
     if (earlier != null) {
       answer(earlier);
     }
-    Mark counted = request.getSecondAgent() ? Mark.getDefaultInstance() : call.shown;
+    Mark counted = request.getSecondAgent() ? Mark.getDefaultInstance() : call.shown();
     node.holds = Math.max(node.holds, counted.getNumber());
     if (request.getSecondAgent()) {
       rememberSecondAgent(request);
@@ -419,9 +423,18 @@ public final class Witnesses {
 
   private void answer(Call call) {
     if (!call.reply.isDone()) {
-      Mark newest = newest().filter(mark -> call.mayGive).orElse(call.shown);
+      Mark newest = newest().filter(mark -> call.mayGive).orElse(call.shown());
+      boolean offRoll =
+          call.request.getSecondAgent()
+              && replica
+                  .read(view -> electorate.lacksSecondAgent(view, call.request.getNode()))
+                  .orElse(true);
       call.reply.complete(
-          AttestReply.newBuilder().setChallenge(challenge).setNewest(newest).build());
+          AttestReply.newBuilder()
+              .setChallenge(challenge)
+              .setNewest(newest)
+              .setOffRoll(offRoll)
+              .build());
     }
   }
 
@@ -467,7 +480,7 @@ public final class Witnesses {
         nodes.values().stream()
             .flatMap(node -> node.open.values().stream())
             .filter(
-                call -> wanted != null && !call.reply.isDone() && call.shown.getNumber() < wanted)
+                call -> wanted != null && !call.reply.isDone() && call.shown().getNumber() < wanted)
             .toList();
     behind.forEach(this::answer);
     if (!behind.isEmpty()) {
