@@ -212,6 +212,7 @@ describes the product as it is.
 
 - [Grouping the modules, and cutting the manual](layout-and-manual.md)
 - [A newcomer reads the manual](newcomer-reading.md)
+- [Every stored format, as of 0.6.0](stored-formats.md)
 - [Giving the participant a structure](participant-structure.md)
 - [The oldest client, and one true version](oldest-client.md)
 

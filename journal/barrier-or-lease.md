@@ -66,3 +66,13 @@ The record is a change of its own, which is witnessed before the order is sent. 
 A round that left before the order claimed nothing, so the lease begins with the next round. Ending or shortening a lease drops it at once. The node goes on reporting each fence promptly, because the authority still counts its last grant.
 
 `LeaseOrdersTest` changes leases at random under the simulation's faults. It passed at its first run, so it has found nothing; the two mutants are caught by scripted tests.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A lease slows acknowledgements. A dead node delays them once, by up to 1.12 × (the lease + 0.5 s). Only the answers that show the new erasure wait. A node stops renewing its lease if its store is 2 s behind, or if it has had no answer for 2 s. It then closes, so that it does not go on delaying others.
+
+The agent in charge writes a heartbeat to the store, and only its `/readyz` answers 200. The other takes over once the heartbeat has stopped for three tenths of the lease. An agent that has been replaced stands by in its turn. Keep the lease at 5 s or more. No query then fails during a takeover, though erasures and refusals wait about 2 s.
+
+Once `store lease` has been used on a store, the files no longer count.

@@ -78,3 +78,13 @@ The client now loads them when it is made.
 
 Reusing log segments would spare a busy log's syncs their metadata writes. It leaves erased bytes beyond the end of a live file,
 and old frames that recovery must tell from new ones, so it needs a new format and a change to the purge.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A node with 24 or more write streams has its clients send together, on a *beat* of 8 ms, or of 4 ms while it answers within about that long (`FlushSchedule`).
+The beat follows the time of day and is the same for all nodes, so the members sync many shards' marks at once.
+The gate waits 1 ms after a beat's first batch, so that the others join its round (`BarrierPacer`). A read that arrives between beats waits for the next round.
+
+A barrier, a mark or a frame that has waited two or three times as long as usual, and at least 2 ms, also goes to the other members or followers.

@@ -89,3 +89,47 @@ clock looks unchanged, so any file modified within 100 ms of a pass is copied ag
 ## Two replicas' last markers
 
 One run reported a lost write on `ledger-replica-b`. It was a marker from the run's last moments. Each replica waited only for its own last marker, so the other's could come later and still be on its way during the scan. Feeding replicas in groups widened that gap. Each replica now waits for the markers of all that share its primary.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+### What is checked
+
+The history holds every attempt to write or erase, every read that returned rows, and every raw count. Each acknowledgement is
+followed by reads and an export, and each completion by counts on every copy. About 100 confirmed writes a second are read back at once from every copy, which must refuse or have them. At the end the bench scans every store, reads the audit trail,
+and verifies 100 certificates and the whole audit export. The checker uses none of the gate's code, and assumes that an unanswered
+request may have happened.
+
+| Promise | Violations |
+|---|---|
+| Nothing old gets in or out | `stale_write_accepted`, `erased_data_served`, `erasure_duplicated` |
+| Complete means zero | `complete_while_store_down`, `pending_store_not_named`, `purged_before_verified`, `certificate_wrong` |
+| The count stays zero | `rows_after_complete`, `erasure_lapsed` |
+| Refusals are on record | `refusal_not_audited`, `audit_without_refusal`, `intent_missing`, `audit_export_broken` |
+| Others are unharmed | `acknowledged_write_lost`, `write_stored_twice`, `acknowledged_job_returned`, `copies_differ`, `stale_read`, `row_changed`, `refused_write_visible`, `live_write_refused` |
+
+### The report of 0.6.0
+
+A run that cannot be finished, or that gets SIGTERM or Ctrl-C, reports only `gave_up`, with `why`, the `phase` and its `status`, and the `troubles` that the cluster's health showed. It keeps its folder unless a signal ended it.
+
+| Field | Meaning |
+|---|---|
+| `writes_per_s` | Clients' acknowledged writes. Workers' and replicas' come on top. |
+| `write_p99_ms` and the like | These include retries and the bench's own `send_delay_p99_ms`. They leave out refusals, and nodes under a fault. |
+| `fault_began_s` | When each fault began. A restart waits for every copy to be in sync, and a store takes one split or drain at a time. |
+| `excused_failures` | Clients' writes that failed in the end, to a shard that a fault had left with too few copies |
+| `burst_answer_p50_ms`, `burst_answer_p99_ms` | For each burst of writes, how long an accepted sending took, without the retries before it |
+| `bystander_failures`, `bystander_max_stall_ms` | Writes for live subjects, to nodes under no fault, that failed in the end, and their longest wait. A fault of the authority excuses nothing. |
+| `ack_p99_ms`, `complete_p99_ms` | As the client sees them, whales apart |
+| `unfinished_erasures` | Those still partial after a minute at the end in which none completed |
+| `recovery_s`, `recovery_write_p99_ms` | For each fault, the time from its end until no older erasure is pending, and the target's write p99 meanwhile |
+| `fault_stall_ms` | For each fault, the longest wait of an unexcused write that was due from its start until 10 s after its end |
+| `settled_s` | For each fault and then each burst, the time from its end until the first of five seconds in a row with a write p99 within 25 ms |
+| `writes_by_second`, `longest_wait_ms_by_second` | In a run with faults or bursts, the writes acknowledged in each second, and the longest wait of those due in it. `testing/bench/timeline` prints the nodes' logs on the same clock. |
+| `cores` | What the whole machine's cores did on average. `host` is the share that a virtual machine lost to its host, and a run that lost over half a core ranks nothing. |
+| `disk_sync_ms`, `longest_disk_sync_ms_by_second`, `write_p99_ms_by_second` | The times of a probe that syncs one block of its own every 5 ms, beside the writes' p99 in each second. They tell a slow disk from a slow product. |
+| `takeovers` | The epochs that all shards gained after set-up |
+| `replica_lag_p99_ms` | From a marker's acknowledgement until the replica shows it |
+| `exports_answered`, `partials_seen`, `purges_seen` | How much those checks had to judge |
+| `restores` | For each restore, the erased rows that came back with it, and how many were served |

@@ -76,3 +76,23 @@ strictest of all histories, because nothing shows which came last.
 - A thief can still revoke the other operators, who then cannot cancel until a token is added to the configuration. Only the approver stops such a thief.
 
 A node with a slow clock also used to shorten the grace period of the requests that it took. That is [fixed](bugs/leads-10-slow-clock-skips-grace.md).
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+- Different tokens' requests are separate, and the first to start erases the subject. All their ids then lead to that erasure, which has the earliest of their due dates.
+- A held request gets a new grace period when its last hold ends, unless it still waits in its batch. That period is the longer of its own and the one in force.
+- The hourly limit does not count requests that need an approval, subjects who are already erased, or those for whom the token has a request waiting.
+- A file of over 10,000 subjects arrives in parts, and its batch is **growing** until the last. `approve` refuses a growing batch unless `--subjects` gives the number that you have checked, and later parts then need their own approval.
+- If there is only one operator when the brakes are set, the next token to be created counts as the second person.
+- `cancel p1` withdraws the proposal, and so does any other change of the policy.
+- A recovery keeps the strictest policy that it finds, and drops any proposal. A request whose fate is in doubt gets a new grace period, and needs an approval.
+
+| Audit event | Is written when |
+|---|---|
+| `policy_set`, `policy_proposed`, `policy_proposal_withdrawn` | The policy or a proposal changes |
+| `erasure_delayed`, `erasure_cancelled` | A request begins to wait, or is cancelled. Each subject gets its own event, and its own webhook message. |
+| `erasure_repeated`, `erasure_joined` | A token repeats its waiting request under another ticket, or a waiting request is answered by another token's erasure |
+| `batch_within_limit`, `operator_left_alone` | A file turns out to need no approval, or a revocation leaves one person |
+| `batch_approved`, `batch_cancelled`, `erasure_approved`, `token_approved` | An operator does that |

@@ -61,7 +61,7 @@ The runs were spread over several builds. Only the last of the splits had all th
 | An only copy's data folder is lost just after a split has made a child. | **The child stayed out, and its repair dropped the writes since the cut.** | It served before it had a backup. It is now filled from its parent again, and keeps its log. |
 | A copy starts on data from before a split. | `first_completed_at` becomes later. | Open: [split-2](bugs/split-2-old-data-moves-a-first-completion.md) |
 
-Two cases are now stated as [limits](../docs/moving-copies.md#limits). A recovery in mid-move stops the shard if its nodes restart too. And if an only copy's disk is lost
+Two cases are now stated as [limits](../docs/resizing.md). A recovery in mid-move stops the shard if its nodes restart too. And if an only copy's disk is lost
 in mid-move, each node's `accept-loss` used to point at the other. It now names the folders to copy.
 
 ### Where to stop damaged rows

@@ -35,3 +35,19 @@ its turn, by the same receipts that announce calls to weaker stores. That costs 
 A vendor's reference such as "Removed ann@example.com" would put the address on the certificate, so the hub removes what it passed.
 
 `WeakerServicesTest` makes the wrong requests and the right one, and then searches every file of the cluster for the address.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+Cenotaph refuses any call that would record an id that looks like an address, unless it is a known subject. That covers erasures, holds, reopenings, exports and rechecks. A subject is known if some store has a row of it, or if it has ever had an erasure, a request or a hold. So `cenotaph hold place ann@example.com` exits with 4, and the HTTP API answers 409. One such id refuses the whole call.
+
+If your ids really are addresses, add `--literal-ids` to `erase` or `hold place`, or send `"literal_ids": true`. You need that for a subject that has no row, while the only store with its rows is down, and for over 500 addresses in one call.
+
+The hub fetches the address from the directory, and passes it in each target as `"identifiers": {"email": "ann@example.com"}`. It saves none of it. If the vendor repeats the address in its reference, the hub replaces it with `*`. That covers its percent-encoded and base64 forms, its common hashes, and the part before the `@`.
+
+The vendor erases everyone who has that address. So the hub first resolves it, and waits while another of its subjects is under a legal hold. Since a hold can be lifted by mistake, it also waits for a grace period after the hold, and while that subject's own request waits. The directory's `/resolve` must therefore answer for each kind that a vendor needs.
+
+An erasure that was requested before a restore of the directory stays in doubt even once the addresses are back. A restore can also bring back an address from before an earlier erasure. A service that takes over from a retired directory may have been swept already. The vendor is then given nothing, and the erasure stays partial. The same happens if the directory fails while an erasure waits, and then has no row of the subject. Have the vendor erase the person, and record that with `cenotaph attest`.
+
+A vendor may declare `"needs": ["email"]` in its `/state`. It is then shown as faulty until an operator has added it with `--needs`. It is never given an identifier on its own word. The directory keeps its addresses meanwhile, and also until a new vendor has first answered.

@@ -45,3 +45,14 @@ already covers its position.
 
 Storing a certificate for each erasure would cost a signature for each of 100,000 erasures/s, and be out of date at the
 first purge. Nothing is stored; each copy is gathered and signed on request, and says when.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+- Stores that a hub reports together share the latest of their times, which is up to a second later than their own. | | `purged_at` | When the bytes left the last copy's files.
+- `rows_removed` may be short after a fault, or if copies disagree, and `count_exact` is then false.
+- Certificates from before feature level 6 were not kept.
+- A document that 0.2.0 or earlier issued, or whose record a recovery lost, is unconfirmed once its key is replaced. It can be fetched again. If it is known to be older than any theft, a file with only its key's block verifies it.
+- A store node records a backup, restore, scrub or repair on its own disk first, so the first three work while the authority is down. A repair does so only for a shard's only copy. That copy, and any of its replicas that crashed, must have heard from the authority since the log was lost.
+- One page of a search of the audit trail reads at most 50,000 entries of each log.

@@ -101,3 +101,11 @@ The commands took the authority from three members to five, and then to three ne
 | Violations, in 3,840,224 events | 0 |
 
 The bench's Java clients had only the first `cluster.json`. Its HTTP calls go by that file too, so for this run they were patched to read it again. The run was not repeated at 200,000 writes a second, or with a large snapshot.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A change ends once any new node has caught up, half of the store nodes have witnessed it, and the longest lease has run out. Writes and erasures go on meanwhile.
+
+A backup from before a change stays valid. A recovery takes the members from the recovering node's `node.json`, so give that host the newest bundle. It ends any change that was under way. If the surviving disks are from before a change, recover on a node that was already a member then.

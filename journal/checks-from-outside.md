@@ -104,3 +104,29 @@ and the sync of the last link before a checkpoint each closed the hole that we h
 - `grep` sees no value inside a compressed block of RocksDB or Lucene.
 - The disks are in memory, so the time of a sync is only what the library adds.
 - It has only built-in stores, and no total loss or `accept-loss`.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+| Check | Does | Requires |
+|---|---|---|
+| `procedures` | Takes eight steps on a built-in store: splits, moves, raises, backups, restores, repairs, recoveries, crashes, and lost or damaged files. Some seeds write meanwhile, and some never again. | After each step every confirmed row is served, and no erased one. At the end every erasure is complete, and no alert stands. |
+| `marked_values` | Gives every personal value in a PostgreSQL database its own text. It erases people during writes and migrations, and has stale writers send again all that they wrote or read. | A superuser's dump has everyone else's values, and none of an erased person's but those that a rule keeps. |
+| `twin` | Runs the same transactions and migrations on an attached database and a plain one. | Their errors, waits and rows agree. |
+| `lake` | Lets rounds on an Iceberg table meet crashes, restores, a recovery, a reopening, a hold and a pause, while PyIceberg writes. | Its live rows are those of a plain twin, and no file has an erased one. |
+| `topics` | Lets a backlog in a Kafka topic meet crashes of hubs and brokers, a restore, a recovery, a reopening, a hold, more partitions and a topic that is made again. | Workers get every live job and no other. No erasure is complete while the topic has its jobs. |
+
+The tests of `sdk/java` need `mysqld` on the PATH, and Debian's PostgreSQL and MariaDB. `-Dtest=BusySubjectBench` times sixteen writers of one subject.
+
+`sdk/python/check` and `sdk/typescript/check` build each library's package, and test it against a real cluster and real databases. The first also shows that
+`check-service` fails each known mistake. Each script says what it needs, and takes its ports from `FIRST_PORT` up.
+`BucketsTest` and the hub's tests of buckets need SeaweedFS's `weed` on the path, and are skipped without it. `.ci/run` installs it with `micromamba`.
+`cenotaph bench hubs` runs 400 services in memory on two hubs for about seven minutes. It times single erasures, a burst, listings, the gate and the patrol,
+and checks each completion, verdict and a sample of certificates. `--phases history --services 4` times restarts and new nodes after 10 million erasures.
+
+`testing/upgrade/run` upgrades real clusters. `UpgradeCheck` mixes the checkout's nodes with those of two pretended later releases. `ReleasedUpgradeCheck` upgrades a cluster of the last release under writes and erasures. That cluster has a split, a move, a spare node, a service, brakes and an archive. `PostgresUpgradeCheck` upgrades a database that the last release attached and serves, under writes, late writes, reads and erasures. It checks every read, and at the end every stored value.
+
+A mutant that names an invariant of the simulation must break it within 10,000 seeds. A check that hangs or halts its JVM has not caught its mutant. Mutants share a few JVMs, in which each check loads Cenotaph's and Ratis's classes afresh. Other libraries stay loaded, so `Trial.java` must list any that looks up our classes by name.
+
+`testing/models/check` searches the Promela models in full with `spin`, and confirms that each weakened variant fails. `barrier.pml` checks that a write sent after an acknowledgement meets its fence. `startup.pml` checks that old disks lose no committed entry. Both cover three and five nodes. `witness.pml` checks that an authority never serves from disks that lack an acknowledged change, while nodes, second agents and archives join, leave or are emptied, and a member falls behind. `membership.pml` checks that no old member list passes a barrier. `takeover.pml` checks the rules for three copies. `marks.pml` checks that a lost write raises an alert, and that an ordinary crash does not. `move.pml` checks the rules for moving a copy and splitting a shard, and `localfence.pml` those of the local fence. They model the rules and not the Java, and leave out snapshots and liveness.

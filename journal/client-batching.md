@@ -57,3 +57,18 @@ for the few subjects where that was wrong.
 On the default cluster, on the same busy machine, an erasure sent while the first node asked was
 stopped with SIGSTOP took 925 ms. A write to a stopped store ended as unknown after 15.0 s, and the
 next was accepted 32 ms after the store resumed.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+- Values over 1 MiB have `maxBytesPerNode` to themselves, so they never crowd out small writes. | | `resends` | None | Hears of each write that the client sends again after a sending that may have been refused
+- One thread's accepted writes to one subject apply in the order sent, so a value over 1 MiB holds up its subject's later writes.
+- The client also notices when it sends a shard more than the shard can store. Once writes wait over 250 ms, it allows only enough in flight to keep the shard busy, which is one to five seconds' worth. Writes at the app's usual rate are exempt, so they ride out a takeover.
+- Once four calls to a shard are under way, further gets and lists wait up to 1 ms and share a call, which makes each much cheaper. In gRPC that call is `Rows.ReadMany`.
+- With three copies, reads, takes and acks are repeated at the new primary until the deadline. With any number, they are repeated on a new connection if theirs is lost.
+- A count is answered by the primary, unless the call names a copy, which may be behind. A primary refuses a subject that is not the named shard's.
+- A job's ordered writes go a batch at a time, and if one fails, so do those behind it. Failed takes and acks are repeated, with a warning every 10 s.
+- Writes' futures complete on the common pool, so give the executor of `WorkerOptions` to any later stage that blocks, too.
+- A call to the authority goes to the node that answered last, and also to the next if that one fails or is silent for 200 ms. It takes effect at most once, and never after its answer.
+- In Python, `take` passes a shard that is down, and gives an empty list only if every shard has answered. Once a write of `put_many` is `Unavailable`, those that are still to go to its shard are not sent. It sends up to 250 writes in one HTTP call, if their values have at most 8 KiB.

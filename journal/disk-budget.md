@@ -88,3 +88,25 @@ The budget was not run on and off at that lower rate.
 - That a backup's deadline could cover all of it. Reading a large store takes minutes, and would have lifted the budget for all that time.
 
 A sync's time includes its thread's waits for a core. On a machine with a load of 260, five nodes therefore spent most of a minute at 4 to 10 MiB/s. Their debts rose and fell, and none stayed at its bound.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A node's flushes, merges, backups, seeds, purges and freeing of files share one rate (`DiskBudget`), and reach the device in steps of 512 KiB.
+The rate is 32 MiB/s. It falls by three quarters, down to 1 MiB/s, after each 100 ms in which the node's syncs took 2 ms over twice their usual time (`SpareRate`).
+It recovers in 1.5 s, and after 30 s of cuts it keeps 4 MiB/s. Times that last a minute become the usual ones.
+
+A purge that is in no hurry also keeps to about 5 MB/s, and the nodes begin theirs up to 10 s apart. A node that takes writes starts sweeping new erasures on a beat of its own, every 100 ms.
+
+Work that falls behind has a *debt*, which is the share of its bound that it has used. Up to a half, the rate may rise for as long as syncs are quick. From there it rises whatever they take.
+
+| Work | Goes at full speed |
+|---|---|
+| The append log, blobs and new search segments | With 256 MiB unwritten. The engine then waits (`WriteBehind`). |
+| RocksDB | With 48 unmerged runs, or one memtable left |
+| A checkpoint or a backup's writing | After 40 s, or once a start would replay 3M records |
+| A purge | Once its deadline leaves no time for rests |
+| Any | While a copy stops, or its engine has stood still for 0.4 s |
+
+A rebuilt copy's backup is sent within the disk's budget, and the log at 16 MiB/s plus the rate of new writes. Both go at full speed if writes are waiting for that copy.

@@ -157,3 +157,45 @@ The goal of 2 GB is for 10 million tombstones, which was not run again.
 
 - A hub that can reach the authority but not one service keeps that service.
 - A cluster from `cenotaph up` cannot gain hubs.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A hub sweeps as many services at once as its machine has time for, and fewer when its timers run late. The newest erasures never wait behind a backlog. A backlog goes oldest first, but the erasures from before a service joined come last.
+
+When a hub dies or hangs, the others take over its services within a few seconds. They hand them back when it returns. A hub also hands a service over after about ten seconds in which it fails to reach it, while another hub succeeds. You need not do anything. If a hub's machine is lost, start another under the same name.
+
+A takeover is safe even if the first hub is still running. Each service keeps a *mark*, which is a random string that every sweep replaces. A new hub replaces the mark first, and the service then refuses whatever the earlier hub sends.
+
+A reopened subject is live, so the answer `old` of `store reopened-rows` is refused under a legal hold, and until the holds are confirmed after a recovery. Under the brakes, the first `old` is only noted, and exits with 4. It must be given again after the grace period, and by a second person if approvals are on.
+
+Either answer holds only for the data that you looked at. If a restore brings back rows from before it took effect, they are hidden and you are asked again. You are also asked again if the service changes hubs before the answer takes effect.
+
+| The error says | Cause |
+|---|---|
+| `could not connect`, `failed in TLS` | The service is down, or its address or certificate is wrong. |
+| `got no answer within 10 s` | The service hangs, or one subject takes that long. The hub then tries those subjects one by one. |
+| `answered 401` | The service expects another token. |
+| `answered 500` | The service's own log has the reason. One cause is a write that has held its subject's lock for over 2 s. |
+| `answered, but "rows" is not a whole number`, and the like | The service does not follow the protocol. |
+| `The verifier found 2 rows after the sweep` | The service's `delete` misses rows that its `count` sees. |
+| `unclassified table`, `must add to its delete and count` | The named tables are not accounted for. |
+| `their count does not fall` | The service's `delete` reports rows that it did not delete. |
+| `guard is below its tombstone`, `guard is above`, `does not keep the mark` | The service does not keep its part of the fence. |
+| `rows are newer than the erasure` | A recovery of the authority has forgotten a reopening. Reopen the subject, or run `cenotaph delete-newer-rows`. |
+| `cannot read crm.json` | That hub lacks the file. |
+
+If the hub cannot read the mark twice in a row, the store is shown as `faulty` and an alert is raised. The hub tries again every second.
+
+A service that returns to thousands of erasures gets one call to delete at a time, with up to 512 subjects. One that fails every call gets at most five such calls a second. `store pause`
+and `store limit` work as for any store.
+
+The hub reads the mark every second, and sees that it is an old one. The service's record of finished erasures was restored with it, so the hub knows which to sweep again. The gate hides the restored rows meanwhile. The certificates of those erasures list the restore. A failover that loses commits is noticed in the same way. The hub also replaces the mark every 5 s, so a restore shows even if it crosses no erasure. A shorter loss leaves no trace, so an erasure that a service confirms never says `nothing_found`.
+
+A hub's patrols share about 25,000 counts a second, so a pass over 10 million erasures in 200 services takes about a day. Meanwhile the newest 4,096 erasures are counted every ten minutes, the newest 32,768 every 80 minutes, and so on. A pass that an erasure waits for, after a lapse or a recovery, goes as fast as a backlog.
+
+The hub confirms an erasure when it counts zero rows under the tombstone's guard, or finds the guard of a later reopening. For an erasure from before the service joined, zero rows are enough, and no guard is set.
+
+- Two hubs that reach the authority but not each other take services from each other about once a second. Erasures then take longer.
+- A recovery of the authority with no surviving disk or backup learns the services from the hubs. It forgets their chosen hubs, and may ask again about reopened subjects' rows.

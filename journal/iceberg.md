@@ -77,3 +77,19 @@ This is the sketch, for an estimated 700 to 900 lines:
 3. Copy the dirty ones with `FileCopy`, and rebuild the manifests.
 4. Require the seal, and refuse updates that are unknown.
 5. Leave the originals to `Tidy`, which stays the only code that deletes.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+Each step of a round adds an empty append to `main`. Between rounds, the hub counts each new file within seconds. A hub that starts or takes over counts the whole table first.
+
+A catalog drops a tag or branch that is made at the very moment at which its snapshot expires. The hub puts it back, with the same snapshot id and rows, before it counts or deletes anything.
+
+A staged write counts as published while `main` descends from its cherry-pick, or once it has itself been the head of `main`.
+
+A hub that sees a table's metadata leave its folder, even while the store is paused, leaves an empty file `moved-at-TIME` there. Later rounds in that folder ask for the same answer. A move that no hub saw is a known issue. A single commit within 30 seconds of its rival is taken to have lost a race, and needs no answer. If its writer left its files, as PyIceberg does, it may hold erasures up for an hour. A backup of the catalog from before a finished round needs the files' backup too, as after any expiry.
+
+A table is refused for metadata files that lie outside the table's folder, or whose names have no UUID, such as `v7.metadata.json`. A restored catalog would overwrite those. Setting `cenotaph.abandoned-until-ms` to `9223372036854775807` gives up all other states, and lifts this refusal.
+
+Certificates do not say how many rows a round removed.

@@ -44,3 +44,15 @@ id. It gives an erasure for which no store held a row, and the result says so.
 The last needs no new rule in the authority: the expected generation is judged in the same command as the tombstone. A
 skipped subject is not silent either. It has its own result, the command exits with 4, and the batch call answers 207.
 The batch call keeps its old default, because a program that sends today's requests must not have some dropped.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+The ids are in the column that `--column` names, or else in `subject` or `subject id`. Ids are never numbers, so `007` stays `007`. A row may have 250,000 characters.
+
+A row needs one of the given values in each named column, in any letter case. `*` takes every value, and an empty value takes only empty cells. A subject who has both a chosen row and another, such as a withdrawal, is refused by name until you delete the rows that do not count. The check knows English and a few words of other languages, so filter any other file yourself.
+
+Write a doubtful id that is real as `="1.23E+11"`.
+
+The CSV that Cenotaph writes puts an apostrophe before anything that a spreadsheet would alter. Those are removed again when it reads a file with an `erasure_id` column.

@@ -99,3 +99,14 @@ We had expected the mixture to have the best of both, and it had the worst. The 
 
 Compilers at the lowest priority were tried once on the whole cluster. Other tenants swamped the host in that run and in those beside it, so there is no verdict.
 It was the only one of four such runs that had takeovers, so it was left off.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A node's heap starts small and grows with its load, up to a limit. A machine's nodes share two thirds of its memory, with a limit of 256 to 1,792 MiB each. That limit grows by a quarter for each further copy that a node holds, up to 32,
+or a half in search and append-log stores. The index of tombstones grows in direct
+buffers, which may use the whole machine's memory. An `-Xmx` in `CENOTAPH_NODE_OPTS`, in `m` or `g`, replaces that size. `Jvm` in the launcher has the other settings, with their reasons.
+
+On 16 cores or more, with a node for every two, `up` also starts a *warden*, which ends with the last node. It leaves Java's compilers and RocksDB's threads only the cores that writes do not want, and undoes that when they starve. It also puts engines, readers and upkeep behind the threads that a write waits for.
+It needs root or `ulimit -e 20`, and logs to `warden.log`. If it is killed with SIGKILL, run `up` again.

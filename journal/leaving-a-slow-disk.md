@@ -27,3 +27,18 @@ A write pays nothing for this on the primary. A follower reads the clock twice f
 - **That the takeover itself took up to 1.4 s.** The steps took 17 ms. The test could look only when no simulated task was waiting for a disk, so it saw the result a sync or two late. A timer now takes the look. The table's "before" column uses that timer too.
 - **That a third of the primary's time would do.** With every disk slow, one lucky sync then moved the shard in all eight seeds.
 - **That only syncs need be timed on a follower.** It has the same blind spot as the primary had, so every answer is timed.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+| The primary | A follower takes over |
+|---|---|
+| Crashes, is stopped, or has a nearly full disk | At once |
+| Is frozen, cut off or without power | After 0.75 s |
+| Is overloaded, quarantined, cut off from the authority, or on a link that keeps stalling | After 2 to 3 s |
+| Takes over 120 ms to sync, while a follower is much faster | After 1.5 to 4.5 s |
+| Has a data disk that hangs | After about 5 s |
+
+The follower claims the next **epoch** at the authority, and has the other copies refuse the old primary's writes. The copy whose log holds every write that may have been confirmed then leads, once a second copy has that log.
+Clients send it their writes from its claim on, and it keeps them until it serves. So a takeover needs the authority, and a needless one costs only a pause. Primaries spread out again afterwards.

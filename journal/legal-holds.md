@@ -54,3 +54,12 @@ Batches of 10,000 with a ticket, sent one after another over HTTP, took 2.3 s fo
 
 Stores do not hold the holds, so a recovery from an old backup loses the newer ones. It then erases nobody until an operator
 confirms the holds (`authority-recovery.md`). The seeded simulation does not place holds.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+An erased subject can be held only while services or PostgreSQL keep its rows with dates. The rows then stay past those dates, and go within five minutes of the hold's end and any grace period. A deletion that has already begun is not stopped. The hold is refused if it could not save every kept row, as for those with no date, and while a fenced store has yet to say what it keeps.
+
+- A reason is one line of up to 1,000 characters.
+- A hold expires once the clocks of a majority of the authority, the leader's among them, have reached its time.

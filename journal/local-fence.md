@@ -80,3 +80,20 @@ The gap to that was not profiled. A transaction with more work of its own loses 
 The libraries took any final status for a receipt. That was harmless while they handed refusals in only just after a verdict. In the background, a revoked token's 401 would have deleted them, so they now stay until a hub takes them.
 
 A hand-in is repeated when its answer is late, so [each refusal has an id](bugs/refusals-1-a-refusal-is-audited-twice.md).
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A change of mode takes effect once a hub has saved it in the service's database. Until then the store's `fence` is `changing_to_local` or `changing_to_gate`. Before a fence turns local, the hub sets a guard for every subject that was ever erased, and acknowledgements do not wait for that.
+
+A busy process follows a change to `local` within a second, and an idle one within 15 s. No write skips the gate after a change to `gate`.
+
+A restore or a failover can take guards away. So each process asks the gate until a hub has *vouched* that its database has every acknowledged erasure. That takes about a second, and is needed again after each of these:
+
+- The process or the database server starts, or another server takes over.
+- The guards' progress goes back.
+
+So a process or database that restarts during an outage refuses reads and writes until a hub answers. A read from a replica always asks the gate.
+
+A Java read inside your own transaction asks the gate first, since its snapshot may be older than an erasure, unless it is on PostgreSQL at `READ COMMITTED`. If no hub answers within a second, it locks the guard as a write does. In MySQL and MariaDB, a read-only transaction that reads a subject with no guard then delays some other subjects' first writes until it ends. In PostgreSQL, a read-only transaction above `READ COMMITTED` can take no lock, so its read fails.

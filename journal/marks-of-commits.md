@@ -53,3 +53,15 @@ We weighed stopping confirmations when the record grows old. That would make eve
 The first write after a start or a takeover waits for at most one more barrier, and the copy asks before any write comes. While a member is down, each copy that has yet to hear from it sends one round a second to all. Speed was not measured.
 
 Members of 0.5.0 send only a copy's own last mark, and copies of 0.5.0 read only that, so a mixed cluster keeps what 0.5.0 kept.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A shard's only copy stays out if its log has lost confirmed writes, until you repair it. It can tell because its spool notes every commit,
+and the authority records the log's end about once a second while it has a leader. A store of over 20 shards is recorded less often.
+
+If the log and the spool go back together, and the authority's record is no later, the copy serves and raises a `writes_lost` alert. The alert can come late if a member of the authority is down.
+Have the apps repeat their writes from just before the crash, and restart the node to end the alert.
+With three copies, the alert may say only that writes *may* be lost. If the primary lost power while another copy stopped too, and no disk was put back, none was.
+Erasures in that shard no longer say `nothing_found`, unless they are known to have been swept before the loss.

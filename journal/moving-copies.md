@@ -111,3 +111,39 @@ but stands in for the node that opens and deletes them, and leaves out replicas'
 - A plan prefers a node that adds a zone. A node tells the authority its zone when it is added, and whenever it starts a copy.
 - A copy that gives a shard away again, as one with a slow disk does, is asked to lead half as often each time, down to once an hour.
 - After a recovery, a moving shard stops only if the store's nodes crashed just as the new copy began its log.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+| State | What happens |
+|---|---|
+| `waiting` | A shard takes in one new copy at a time, and so does a node. |
+| `copying` | The new copy fetches the data at the pace of a rebuild, sweeps the erasures that it lacks, and takes the old copy's place. |
+| `shedding` | The old node deletes the copy's data, log and backups. To keep a backup, copy it elsewhere first. |
+
+If the old copy is the primary, writers see one short pause. The Java client follows by itself, and an HTTP app gets a 421 and reads the shard table again.
+Once a store has gained a node, a gRPC call about one of several shards must name its shard.
+
+The old node deletes nothing until another copy serves, has all its confirmed writes, and has just checked its rows and backed them up. It also keeps a copy with backups that were set aside, and a replica that is not following.
+Its log says why it waits.
+
+A node that returns from a snapshot with a shard that has left it follows the same rule. While it keeps the files it is not ready, and `accept-loss` can take rows from them.
+To give them up, stop the node, delete the shard's `data`, `backups` and `log/writes` folders, and start it.
+
+An only copy with damaged rows stays in `copying` until you restore the old node. With three copies, a move takes damaged rows only if every other copy is damaged or written off.
+
+If a node comes back after its copies were rebuilt elsewhere, it deletes them, and `store rebalance` can fill it again.
+
+The wait before a rebuild starts again whenever the authority changes its leader.
+
+Takeovers and restarts leave some nodes leading more shards than others. Once a store's shards have not changed for 30 s, the authority evens out the primaries among its nodes, and then among the hosts.
+
+- An only copy cannot move while its node is down. If its disk is lost before the new copy is in sync, `accept-loss` on the old node fetches the rows that had arrived.
+- A replica's node follows one shard and that shard's children, so draining one needs an empty node.
+- After you change a host's zone, restart its nodes.
+
+A recovery of the authority keeps the moves that had begun, but you must repeat any drain, rebalancing or `rebuild-after` that it forgot. An only copy that was moving then needs both of its nodes up.
+Certificates name an old copy's disk as written off if the record of its deletion was lost.
+
+If the store's nodes crashed too, a moving shard can stop. Run `accept-loss` on the copy that goes furthest, which loses nothing unless a store's disk was lost or put back.

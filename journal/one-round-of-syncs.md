@@ -116,3 +116,26 @@ After four unanswered batches a client waits up to eight beats, to spare a node 
   The patch has switches for the beat, the wait for a burst and the gap between barriers. Their one trial lost up to 15 cores to its host, and ranks nothing.
 - **Short of cores, the two barriers are two thirds of a write.** In that trial the typical batch spent 22 ms on the first and 16 on the mark, of 51 in the node. One barrier for all of a node's shards would cut the members' messages.
 - **The second in which a huge subject is erased** has about twice the usual p99, even with no disk. It was [traced later](bad-seconds.md).
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+1. The client sends a batch (`WriteStream`) to the primary of the subject's shard, which is the id's CRC-32 modulo the number of shards (`ShardMap`).
+2. The node checks the batch as bytes that are already log records (`PackedWrites`, `WriteChecks`). It packs the writes of older clients and of HTTP itself.
+   Only a write with an idempotency key, an upload or a flaw becomes an object.
+3. **The gate waits for a barrier** sent after the batch arrived, which fetches the fences that the node lacks (`FencedGate`). It goes to the quickest majority,
+   and to every member if they are late (`BarrierRouter`). Shared barriers are about 2 ms apart, and need no leader. A node's copies send theirs as one round, with their marks (`NodeRounds`).
+4. `Judge` admits the write if its generation is the subject's and is no tombstone. Any other write is refused, and is answered once a majority of the authority has its audit event (`AuditShipper`).
+5. Unless it is a repeat (`Repeats`), the write joins the frame. `GroupCommit` sends that to the quicker follower at once, and to the other in groups (`FirstFollower`). One sync covers all waiting frames.
+6. **The primary and either follower sync the frame**, which *commits* it (`CommitQueue`). An only copy syncs alone. The write is queued for the engine, and later reads wait for it.
+7. **Meanwhile a majority of the members syncs the commit mark**, which a second barrier brings them as soon as the primary has written the frame (`CommitNews`).
+   An only copy sends it after step 6. The write is confirmed once both steps are done (`HeardAnswers`).
+
+The commit mark says how far the log is committed and written, so it exposes copies whose disks were put back. If step 7 takes 10 s, the outcome is reported as unknown.
+While a store has a lease, it goes on without steps 3 and 7 once they have stalled for 150 ms.
+
+While a disk's syncs take over 8 ms, the next frame or mark is written at once, and its sync overlaps the last (`Syncs`).
+
+A value of over 1 MiB goes on to the followers while it is being uploaded, and its frame only names it (`Forwarder`). So it does not hold up the writes behind it.
+A follower stages it for up to 10 s, and is sent it again with the frame if it has dropped it.

@@ -55,3 +55,26 @@ The first form took the burst's own first queue for a slow shard, and its first 
 
 **The p99 misses 250 ms by far.** A client learns of its excess only from a late answer, and by then it has queued 250 ms of the burst. At several times a cold shard's pace, that is seconds of work.
 That is the likely tail, but it was not traced. The generator also ran 300 ms late, since its retries share the machine. To cut the tail, a client would have to turn away writes that it has already queued.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A node that falls behind makes writes wait in order, and the client decides which new ones to turn away. Each write counts below as its length plus 256 bytes.
+
+1. **The gate limits the backlog**, which is the admitted writes that the engine lacks (`Backlog`). Reads and sweeps wait for it, so it may hold about half a second of the engine's work,
+   plus the writes being logged, within 16 to 64 MiB. Further writes are held back after their barrier, while reads and erasures pass them.
+2. **The node gives each stream a window** (`WriteShares`). A shard's busy streams share 64 MiB of unanswered writes equally. Each reply names the window, and the Java client queues the rest.
+3. **The client turns the excess away** (`Congestion`). Once writes wait over 250 ms and it sends more than its usual rate, it tells the node. Such streams share a window of about 150 ms of the shard's work,
+   or more if that gets more written (`OverloadWindow`). Beyond its part, `tryWrite` gives `Overloaded` at once, and `write` waits.
+
+The third rule spares a client that sends no more than it did while the shard kept up. For example, at 1,000 writes a second, all 3,000 keep their places through a takeover of 3 s.
+That ends if the shard keeps answering but falls 5 s behind, or falls behind for 2 s while it writes as much as ever.
+
+A write that gets `Overloaded` is neither stored nor audited. The node itself gives that answer in three cases:
+
+- Its gate holds 192 MiB, after a long stall or from callers that ignore the window.
+- A write has been held back for 10 s.
+- A batch's `timeout_ms` has passed before it is judged.
+
+A node's gates share a third of its heap, beyond which each may hold only an equal part of another third. With a heap under 576 MiB, the gate holds a third of the heap, and the other sizes shrink in proportion.

@@ -131,3 +131,51 @@ releases, in the 45 where the old test had got that far, and the same rows were 
 On 10 million rows under pgbench, with 0.3.0 erasing 49 subjects meanwhile, the upgrade took 691 s. Of that, 118 s went on the check
 that no row is in doubt, 521 s on stamping, and 24 s on catching up. No transaction failed, the longest lock wait was 205 ms, and every
 stamp matched its parent.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+1. It checks the file against the tables and their rows. A refusal here changes nothing.
+2. It gives each table its columns, indexes and triggers. From now on, apps' writes must follow the rules of ownership.
+3. It stamps the older rows of each joined table with their owners.
+4. It waits for the transactions that began before that ended. `attach --prepare` stops here.
+5. It puts the rules in force, and has the server prove that every row has its stamps.
+
+Apps go on working, except that a first attach ends by closing the tables until the agent opens them. Start the agent beforehand, and that takes two or three seconds.
+
+If `attach` is cut short, run it again. The database sweeps nothing while a table is half attached.
+
+### Locks
+
+`attach` locks one table at a time, for about 40 ms and 4 ms more for each partition. Apps queue behind it, so it waits only 400 ms for a lock before it lets go and tries again. It gives up after a minute.
+
+Stamping commits about every 100 ms, and backs off from rows that apps have locked. Your triggers do not run for it, unless they are set to `ENABLE ALWAYS`. Indexes are built concurrently.
+
+A repair of a damaged fence, an attach after a renaming, and `detach` lock every personal table at once, for about 12 ms a table.
+
+### Cost
+
+Stamping writes every row of a joined table once. Leave room for the WAL, and for the table and its indexes to grow about threefold.
+
+`examples/postgres/bench-attach` attaches 10 million joined rows while pgbench sends 300 transactions a second. This is one run on
+PostgreSQL 15.18, on a 32-core VM at load averages of 100 to 160:
+
+| Measure | Result |
+|---|---|
+| Time | 370 s |
+| The table with its indexes | From 1.1 to 2.9 GB |
+| WAL | 8.5 GB |
+| Longest wait of an app | 20 ms for a table, and 138 ms for a row |
+| Failed transactions | 331 of 116,138, all in the 2 s before the agent had opened the database |
+
+### What attach refuses
+
+`attach` does not guess whose a row is. It refuses a table with rows that lead to no owner, since no erasure could reach them. Once anyone has been erased, it also refuses
+a new link or rule if a row may be one that an earlier erasure should have reached. Each refusal names one such row, and says how to go on.
+
+Usually you delete those rows or give them a parent. Or you can **accept** the table, as in `"accept": ["public.letters"]`. You state by this that those rows are no
+erased subject's. A row that leads nowhere then becomes nobody's, and stays visible.
+
+`mvn -pl connectors/postgres -am verify` runs the connector's tests on the newest server in `/usr/lib/postgresql`, or on the one in `-Dpostgres.bin=DIR`.
+`-Dpostgres.seeds=300` tries more random schemas.

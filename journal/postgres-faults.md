@@ -51,3 +51,29 @@ the file, which `attach` then refuses.
 
 Columns cannot tell an address from a branch, as both have a street and a phone, and the wrong guess would delete the branch with
 its last customer. So only a table that is named like an address is drafted as its residents'.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+| Fault | How to end it |
+|---|---|
+| A new table | Declare it, or list it and attach. |
+| A migration after which the rules no longer fit the tables | Correct the file, and attach. |
+| A table that was restored, or has lost a part of the fence | Attach. |
+| A materialized view of personal rows, or an impersonal table that their triggers write | Make it a personal table, or accept it. |
+| A role, function or view that bypasses row-level security | Take that right away. A role or function can be accepted. |
+| A publication of personal tables | Make each subscriber a store, and accept the publication. |
+
+While a fault stands, the store sweeps, confirms and exports nothing. Sweeps go on only if the fault is a new table or a replica that has yet to replay an attach.
+Apps keep working, except on a table that cannot be fenced. If the fault may have kept erased rows, completed erasures turn partial until they are verified again.
+
+A statement that drops or disables one of the fence's policies or triggers is no fault, because the event triggers put it back before that statement ends. If a superuser has turned those off, the agent repairs the fence within about a second, and erased rows can show until then.
+
+An erasure is acknowledged once each replica has replayed it or has closed. A replica answers `CE002` if it is not listed, if the agent cannot reach it, or if it lags by over 1.5 s. That can delay one acknowledgement by up to 2.5 s. If yours often lag more, give the store a longer lease.
+
+A database that loses commits could give a new customer an id that an erasure or a late write already names. So after a crash, a restore or a promotion, the agent advances each sequence of subjects' ids or joined keys. It skips at least 1,000 keys, or a hundredth of those left if that is less. It also advances a sequence that a tool has set back, once anyone has been erased, unless it went back by over half of its maximum.
+
+An agent leaves a frozen primary after about half a minute.
+
+An export holds one snapshot. Start it again if it fails, as it does after 10 idle minutes, when its agent is replaced, or when a co-owner of one of its rows is erased. For a subject with over 20,000 rows, its first pages are empty.

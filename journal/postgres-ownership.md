@@ -86,3 +86,36 @@ that had the fence but not the parent, which could write the child at any later 
 One more wait after the keys are recorded would not do for a chain, since each late row can have a late child. So `Drain` waits once
 for each join of the longest chain, and before each wait it outdates all snapshots, as a new fence does. That costs a synced commit
 for each join, shared by the erasures that are swept together, and adds no work to the write trigger.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+- A column that ignores case refuses a new spelling of an erased id.
+- A write gets `23514` if that name would be over 128 characters long, or if the value is not UTF-8 or looks like such a name itself.
+- A join to the subject's own id counts as a subject column, and needs no parent.
+- The values of a `where` are compared as text, and a change of the type column is a move.
+- A cleared column cannot be filled in again until its link has an owner. An update that changes the sender gets `CE006` unless it also clears or changes `sender_iban`. Clear such columns first if the change comes from a parent or a referrer.
+- The agent clears shared rows and mentions before the erasure is acknowledged, which waits 3 s at most for that. A read that meets one which is not yet cleared fails with `40001`, and should be retried.
+- A trigger may fill in one column from another, such as a `tsvector` from a name. If the source is in `anonymize` or `owned`, list the copy beside it. You need not if a `BEFORE UPDATE` trigger sets the copy whenever the source changes, as `tsvector_update_trigger` does. `attach` names each other copy that a trigger's text shows.
+- A row with no owner left can have no new child.
+- The agent asks the authority before it deletes a kept row, so the row stays longer under a legal hold, and while the store is paused or cut off. Its `until` is then the time of the next question. After a restore or the agent's restart, reads of a shared row that is past its date fail until the answer comes.
+- `blank` is for a table with one owner to a row and no `keep` of its own, and cannot change a link.
+- A move fires none of the app's triggers on the children.
+- The sweep fails if triggers would change another subject's row, or write to an impersonal table that is not in `accept`.
+- A history row that records the clearing of another row is dropped if it has such a value, and the sweep goes on.
+- A key that is `never` reused cannot go to another row either. If the table is joined by several keys, that holds only for those with a UUID.
+- An insert that copies a whole row is refused if its stamp names an erased owner.
+
+| Write | Needs a generation |
+|---|---|
+| An insert or update in a table with a subject column | For a reopened subject |
+| A mention | For a reopened subject, if a column that it owns has a value |
+| An insert under a key that is reused with `"carry"` | Always |
+| Any other insert or update under a reused key | For a reopened subject |
+| A write under a key that is never reused | No. The row takes its parent's. |
+
+If a superuser's view is opened to apps, Cenotaph sets `security_invoker` on it, and refuses the statement with `42501` if a reader would lose access by that. If a change to a role opens such a view,
+its queries get `42501` until the agent has done the same. The view is a fault if the agent cannot, or if readers lose access.
+
+Creating a table's first view waits for any vacuum or index build of that table.

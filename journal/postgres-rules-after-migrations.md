@@ -28,3 +28,13 @@ table and can only lower the number, while a new column has a higher one.
 |---|---|---|---|
 | A detached partition was attached to an archive table. | The archive showed its hidden rows. | Any new parent of a fenced table is closed. | `DetachedPartitionsTest` |
 | A subject column was replaced by a copy. | The copy missed hidden rows, which then showed as nobody's. | A repair refuses a replaced column, and `attach` refuses its empty rows. | `ReplacedColumnsTest` |
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+`fill_hidden` gives one value to each hidden row that has a null in the column. Only the table's owner may call it, and your triggers do not run. It does nothing in a table that is not fenced yet, as during a trial. For a column that the rule or a foreign key names, or for values that differ between hidden rows, take the fence off.
+
+When one link replaces another, a row keeps its owners if the new link leads to nobody, or is a copy of the old link's reusable key.
+
+Rows that are anonymized already lose any column that is added to `anonymize`. `carry_each_row` does nothing after a call of `carry`. The statements of `attach --after` may not drop a personal table.

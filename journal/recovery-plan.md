@@ -41,3 +41,30 @@ Running 300 seeds of each found two bugs that the first 40 had not:
 
 - In 5 seeds of the simulation, a store was shown as having purged an erasure that it had yet to verify again. A recovery forgets confirmations, and the purge was reported first. No data was left. A pending store now shows no purge.
 - In one seed of `RandomSourcesTest`, a fence that had been dated from its held request also took that request's author. A second recovery then kept it in place of the true record. It now takes only the dates and the ticket.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+| Option | Give it when | Effect |
+|---|---|---|
+| `--lost NODE` | A node is gone for good. | The recovery goes on without it. |
+| `--unread AGENT` | An agent's server cannot be started. | Subjects whom only that server has erased are live, until it returns and you recover again. |
+| `--archive FOLDER`, `--no-archive` | The archive has moved, or one that is no longer set may have the last erasures. | The recovery reads that folder. With none, the stores stay closed. |
+| `--overrule SOURCE` | Two fence logs disagree, or one source erased a subject whom another holds. | Erasures and reopenings that only this source has are made again under new ids, unless they are in doubt. An overruled store node serves nothing until you empty its folders. |
+| `--spare SUBJECT`, `--erase-doubtful` | An erasure is in doubt. | The named subjects keep their rows, and the others are erased. |
+| `--keep-token NAME`, `--revoke-doubtful` | A store node cannot prove that a token was revoked. | The named tokens work, and the others are revoked. |
+
+If a disk or the backup cannot be read, move that data folder away or use another backup.
+
+| State | After a recovery |
+|---|---|
+| Erasure ids | They usually stay. Otherwise the erasure gets a new id of 16 digits, as does every later one. No id is given twice, and a lost id gets 404. |
+| An erasure that only the stores had | Its requester is `(unknown: recovered)`, and its `requested_at` and `due_at` are null. `cenotaph due` sets the due date again. |
+| Confirmations | Every erasure is `partial` until each node has made a clean patrol, and has swept and verified it again. |
+| The audit trail | It has each surviving event once. An `authority_recovered` event says what it may lack. |
+| The signing key | It is replaced. Fetch the new public key file, and keep the old one too, since the store nodes remember only the six newest keys. |
+| Written-off disks | A store's nodes remember its last 4,096 disks, or 256 from before feature level 6. If older ones may be forgotten, certificates say so. |
+| Answers of `store reopened-rows`, and orders of `delete-newer-rows` | Give them again if an erasure asks. |
+| A service or bucket that only a hub remembers | Every erasure waits until you run `store add` for it again, or retire it. |
+| A shard with three copies | It elects a primary again. That takes two copies that kept running, or all three with their logs. |

@@ -63,3 +63,47 @@ run now waits for service between the two, and then repeats them with no wait, w
 On Valkey 9.1.0 the run had 36 erasures, 4,340 accepted writes, 1,303 refusals and 173 more by a closed cache (each found in
 the audit log by its boot id and sequence), and 2,741 calls that failed, with no violation. Its log shows the restore as
 "predates 3 fences", the deletion as "predates 24", and both together as "predates 33". It passes on Redis 7.0.15 too.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+| Outcome of a write | Meaning |
+|---|---|
+| `Accepted` | Stored, as durably as the server's settings make it |
+| `Erased`, `Stale` | Refused, and the event is in the audit log, or on the agent's disk if the log takes over a second. This waits for the agent's next 100 ms poll. Drop the write. |
+| `Unverified` | Refused because the cache is closed, and the event is saved likewise. Retrying is safe. |
+| `Unreachable` | Nothing was stored: the barrier failed, or the agent did not take the refusal within 3 s. While the agent stays away, later writes do not wait. Retrying is safe. |
+| `Overloaded` | Nothing was stored: the server is full, loading or read-only, or 100,000 refusals wait for the agent |
+| `Unknown` | The connection failed. If the write still arrives, it is judged then. |
+| `Invalid` | A bad id or size, a pattern other than the agent's, or no permission |
+
+| Event | Why it is closed | It opens when |
+|---|---|---|
+| Any restart, from any snapshot; a promoted replica | The lease names one run of one server | The fences have caught up and every erasure that the data predates is swept |
+| Old data put back with no restart: a failback, `DEBUG RELOAD`, or `RESTORE` of the fences' key | Each call checks a seal that no load of data preserves | The same |
+| `FLUSHALL`, `FLUSHDB`, or eviction of `cenotaph:fences` | The fences, the progress and the lease are one key | All fences are installed again and every erasure is swept again |
+| The server becomes a replica | Each script checks the server's role | It is the primary again, and the agent has caught it up |
+| No agent runs, or none can reach the authority | The lease ends | An agent is back |
+
+Once the server has been restarted or has had data put back, no later erasure says `nothing_found`, since the subject's keys may have been lost.
+
+A sweep walks the keys with `SCAN` and removes them with `UNLINK`, about 500 keys to a step, so other clients run in
+between. The verifier then makes its own pass, and the patrol repeats that for good. There is no index, so
+**each erasure costs two passes over the database**, shared by up to 512 subjects.
+
+A key that fits the pattern and that the library did not write, of any type, is exported,
+counted and swept, and `get` treats it as a miss. An export gives a string as it is, and other types in `DUMP` format.
+A key whose name is no text, or is under another spelling of the subject, is exported as `name ` and its whole name, escaped.
+
+Such a key has no generation. So a reopening is followed by one more sweep of the subject. Keys of this kind that are written after it count as new, and stay.
+After a restore from before that sweep they count as old, and are removed.
+
+For a former replica with `repl-diskless-load`, a server that blocks `CONFIG`, or after `CONFIG RESETSTAT` on a server with no known save, the purge fails until `snapshot` is set either way.
+
+An export fails if the server is restarted, flushed or failed over meanwhile. It also fails, rather than repeat a row, if the server resizes its table just as an agent takes over, or after thousands of the subject's own keys go between two pages.
+
+When a server says that it is a replica, an app's pool drops its connections, and so looks the name up again. That needs a `RedisClient` or a `JedisPooled`. The JVM remembers an address for 30 s by default.
+
+`mvn -pl connectors/redis -am verify` runs the contract suite and the fence's tests on a real server, and `REDIS_SERVER=valkey-server`
+picks Valkey. `RedisFaultsTest` checks clients' history through crashes, flushes and restores. Redis 7.0 and 8.8, and Valkey 9.0 and 9.1, have been tested.

@@ -40,3 +40,18 @@ With an RSA intermediate CA from `openssl`, a cluster served and erased, and `cu
 - An app's client keeps the CAs that it was created with, so apps need a new client once for each change of CA.
 - Certificates that a company issues one by one, with no CA key handed over, have no command.
 - Nothing closes the connections that were made under an old certificate, and node tokens are still replaced only with a full stop.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A node looks at its `node.json` every two seconds, and takes up new TLS material by itself. Connections that are open stay open. Any other change in that file needs a restart.
+
+Keys are ECDSA on P-256. A node's certificate lasts 10 years, and the CA's lasts 30.
+
+A company's CA's key must be RSA or elliptic-curve, in PEM with no password. Nodes send the intermediate certificate with their own, so a browser that trusts your company's root trusts the console.
+
+A node keeps what it has, and logs why, if the new material would cut it off:
+
+- The certificate is for another node or address, is out of date, or does not match its key.
+- It skips a step in changing the CA. Restart that node, since a start takes the file as it is.

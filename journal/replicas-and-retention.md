@@ -50,3 +50,25 @@ had fewer rows than had been acknowledged.
 | SIGKILL under 150,000 writes/s | replay 175,032 records | 4.0 s |
 | primary's data folder deleted | copy the backup, replay 59,399 records | 3.4 s |
 | replica's data folder deleted | fetch the backup over loopback, replay 59,399 records | 8.6 s |
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+At its start a replica serves once it has caught up. If the primary is silent for 2 s, it serves what it has, unless it may once have served more.
+If it is too far behind for the primary's log, it fetches the primary's newest backup, and reads fail meanwhile.
+
+It stops following if it is nearly full, or holds records that the primary lacks. A replica that cannot follow a running primary for 10 s raises a `not_following` alert, which stops no erasure.
+
+`cenotaph backup NODE` works while the node serves, and saves every write that was confirmed before it. If a follower or replica gets no answer from
+its primary for 5 s, it backs up what it has, and the command fails with 503.
+
+Each copy also backs itself up daily, or as its schedule's `backup_every_s` says, which can be up to half of `backup_retention_s`.
+It does so sooner when its log has grown by 256 to 384 MiB or a quarter of the last backup, whichever is more.
+The log keeps everything since the oldest kept backup, and at least 1 GiB, so it grows while backups fail.
+
+A backup that finds damaged rows fails, and raises a `damaged_rows` alert. One of three copies then mends itself from another. For an only copy or a replica, stop the node, move the shard's data folder away and start it, so that it rebuilds the rows. If an only copy's older backups are damaged too and its log is trimmed, the alert stays until the app replaces those rows, and backups go on.
+
+Each copy keeps its two newest backups for up to `backup_retention_s`, which is seven days by default. One stays longer if its node is stopped, if a replica is fetching it, if it is a primary's only backup, or if a repair has set it aside.
+
+A primary whose rows are damaged hands the sending of a backup to the third copy. If that one is away or damaged too, the backup is sent as it is, and the receiver's own data is set aside.

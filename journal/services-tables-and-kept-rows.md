@@ -50,3 +50,15 @@ A counted store gets an error in place of `retained`. Each further look there wo
 - A subject whom 0.5.0 reopened and wrote to has old kept rows under its new guard. Nothing records which they are.
 
 Dates and holds came later, in [retention](retention-and-reports.md).
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+The migration tables of Django, Rails, Prisma, Alembic, Flyway, Liquibase, Knex, Drizzle, Sequelize and node-pg-migrate need no listing. Nor do Django's content types, sites, groups and permissions. Its sessions and admin log do, because they name people.
+
+In PostgreSQL, the server says which tables `count` has read, so it may use views and functions. Materialized views count as tables. So do the tables of every other schema that the service may use, unless that schema has a `cenotaph_guard` of its own. In SQLite and MySQL, `count` must name each table in a statement that it runs on `tx`.
+
+A hub has the rows deleted as they fall due, unless a legal hold saves them. The erasure is complete once the last has gone. It turns partial if `delete_due` leaves rows that have been due for an hour.
+
+Without the last two functions, the service deletes the rows itself, and no hold can save them. The next patrol then completes the erasure, and `cenotaph recheck SUBJECT` does so at once. If the service changed hubs meanwhile, it can take an hour longer.

@@ -69,3 +69,19 @@ contending for a lock.
 
 The gate's budget for writes is shared by stream and not by token, so one app with several streams can fill it, and others are
 then told to retry. Shares of memory over gRPC and frames are by connection, so an app with many connections gets many shares.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A node shares its memory, files and threads among its callers, on every port. The limits follow from its heap and from its limit on open files.
+
+- **Connections** may take half of the process's files, and there may be one for each 128 KiB of heap. At that limit, a new connection pushes out the oldest one that
+  has shown no token. If there is none, it pushes out an idle connection of the token that has the most. The cluster's own nodes are never pushed out.
+- **Calls** may hold a sixth of the heap, and each counts at its real size. A call that finds no room waits up to 8 s, and then gets 429 or
+  `RESOURCE_EXHAUSTED`. Small calls do not wait behind large ones, and `/readyz` never waits.
+- **Writes** on streams may freely fill seven eighths of a shard's room for waiting writes. Beyond that, a token may hold half of what the others leave. So another app's writes still find room.
+- **A stalled caller** is one that moves less than 64 KiB in 2 s of waiting. It is cut off as soon as another call needs its room.
+- **One request** may have 200,000 JSON values, or 250,000 protobuf entries. They are counted before they are parsed.
+
+A node runs 16 exports at once for one token, and 26 in all. Another waits up to 8 s for a place. Exports answer HTTP/1.0 with 505.

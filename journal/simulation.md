@@ -63,3 +63,27 @@ test jar of `core` broke `mvn compile` in Maven 3.8.7, which wants that jar befo
 Seed 36179 once broke the checker itself. An erasure that had been asked for and never answered took effect just after the checker
 had read the fence log, and a lapse then named it. The checker now reads the log again, and waits for that erasure like any other. A late
 erasure that causes no lapse can still go unchecked.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+The gate, barrier, saga, spool, fence log, write log and its replication are real, and so are the authority's state and start-up gate.
+Ratis, the engines, the network and the copying of backups are stand-ins, and `accept-loss` is not simulated. A task runs whole, so the
+simulation finds no data race.
+
+A seed picks the nodes, stores, leases, limits and faults. The faults are stalled threads, lost and reordered messages,
+one-way cuts, crashes that tear unsynced bytes, old and empty disks, lost logs, duplicate processes, planted rows and lying sweepers. After
+5 to 15 simulated seconds they heal, and the cluster must converge. The invariants are listed in `world/Promise`. They are judged
+from what clients were told and from the raw rows, after every event.
+
+The seeds with three copies add slow, old and empty log disks, a raise from one copy, and faults aimed at the steps of a takeover. They check that a write is on two
+disks before it is confirmed or applied, that no read is stale, and that a shard stops only for a lost disk. They leave out write-offs, queues and several shards on a node.
+`MovesUnderFaultsTest` also moves that shard under the same faults, and `-Dmove.seeds=N` gives it more seeds.
+`SplitsUnderFaultsTest` splits it, and takes `-Dsplit.seeds=N`.
+`TakeoverTest`, `RaiseTest` and `LogCutTest` script what random seeds rarely reach.
+
+`MembersTest` changes the authority's members under the same faults, and behind the backs of nodes that are cut off. `-Dmembers.seeds=1500` runs more seeds of it.
+
+`RecoveryTest` loses the whole authority under the workload, and runs the real recovery on the stores, a backup and the disks that survive.
+It leaves out the audit group, tokens and three copies. `-Drecovery.seeds=300` runs more seeds of it, and of the recovery's own random tests.

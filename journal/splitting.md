@@ -102,3 +102,16 @@ The model still has the first design, in which the child is fed before the cut. 
 
 A node cleans two copies at a time. It needs as much free disk as its data takes, because the halves stop sharing hard-linked files before the old backups go. A child's own offsets begin far above its parent's, which is why a position is valid in both halves.
 A restored copy drops the other half's rows only once every shard serves. After a recovery whose sources did not show a split as ended, the cleaning runs again.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+During a split no copy moves or is rebuilt elsewhere, and the store cannot gain copies or a replica. Both halves sweep for each erasure. Earlier erasures stay complete, but show as not purged until the children have purged too.
+
+A write that is sent again is still stored once, and a cursor in one subject's rows stays valid. So does a job's id, while both halves serve.
+
+A backup from before a split can still be restored, and the store then cleans again. If both halves are lost, run `cenotaph accept-loss` for the parent, and then for the child.
+The child looks for its parent's files on every node, and needs `--from NODE` to start without any.
+
+A recovery of the authority finds every split that a store node or its backups remember, and abandons one that was still preparing.

@@ -90,3 +90,18 @@ disks. After each restart the node had to hold every command acknowledged before
 
 The replicas ended equal each time. These runs are far too few to meet the three flaws above; only the
 model and unit tests cover those. Real power loss was not tested.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+At the gate (`StartupGate`), a starting member asks the others for their highest term and their best log.
+
+| Until it has | The node does not |
+|---|---|
+| Heard from all the others, or from a caught-up majority that includes the leader | Take any part in Raft |
+| That best log | Stand for election, or vote for a candidate that lacks it |
+| Applied that log | Answer barriers or reads |
+
+Two cases need fewer answers. A node that stops cleanly leaves its term and its log's end with enough others to make a majority with it, and their answers do while they keep running.
+Of an even number of voters, a caught-up half does too. If they have no leader, the starting node first has them leave their term.

@@ -27,3 +27,20 @@ An open gRPC call is checked at each message, by one look-up in an immutable map
 changes. That needs no register of open calls, and a silent stream does no harm.
 
 In 20 trials on loopback, on a shared and heavily loaded machine, the store had the revocation before the operator had the answer.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A connected node learns of a revocation one network message after the authority has saved it. The node then ends the token's open streams at
+their next message. It also refuses a call whose body is still arriving, and a write that is still waiting to be checked.
+
+A node that was down or cut off learns of the revocation before it serves rows again. The exception is a node with a lease,
+which serves while it is cut off. Every node saves the list of revoked tokens, so neither a restart nor a recovery forgets one.
+
+An authority node checks the token again after it has read an answer, so one that was paused shows a revoked token nothing newer than the revocation.
+
+A node calls a well-formed token invalid only after it has asked a majority of the authority. If it cannot reach one, or learns of the token only then, it answers with the
+reason `cut_off`, and the caller should ask again. The status is 421 for a write, 503 for any other HTTP call, and `UNAVAILABLE` over gRPC.
+
+Each node has a token too, which opens no HTTP call. A store node may speak only for itself, copy its own shards, and send in its own store's refusals. A replica may follow its own primary. An authority node may read one subject's rows at a time, for exports and previews.

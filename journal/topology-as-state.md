@@ -47,3 +47,19 @@ A change that registers no copy must add a stamp of its own, as [moves](moving-c
 - A recovery, which runs when the replicated state is in doubt.
 
 A [split](splitting.md) makes a table with mixed moduli.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A client goes by the address in its own file until a node has moved, and by the authority's from then on.
+
+These still go by files, so copy the new bundles to their hosts when it suits you:
+
+| What | Reads |
+|---|---|
+| `cenotaph recover` | The store nodes' addresses in that authority node's `node.json` |
+| `cenotaph restore` on a replica | Its primary's addresses in the replica's `node.json` |
+| An app's calls to an external store's agent | The agent's address when the app first used the store |
+
+`cenotaph status` lists the nodes in its `cluster.json`, and `cenotaph nodes` those that the authority knows.

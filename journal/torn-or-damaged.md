@@ -61,3 +61,18 @@ that. So the layouts stay. They share `Checksum`, and those that can have a torn
 Operators' actions had their own spool, shipper, service and failover loop. They are now a field of the batch that carries
 refusals, so the old spool's records need no migration. Putting actions through the participant's spool would not do, because an
 operator repairs a node just when it has no participant. So a store node opens the spool once and lends it to each.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+Every file has checksums. A node cuts off a torn last record, which was never confirmed, and mends by itself whatever it can fetch or compute again. These cases need you:
+
+| Damage in | What to do |
+|---|---|
+| The write log of a shard's only copy, where the data still needs it | Repair the copy. |
+| An engine's files, or the part of the log that it has borrowed, so that a read, a purge or the start fails | Move the whole data folder away, or restore a backup. |
+| A backup | A restore, a repair and a replica that has rows all refuse it. Back up a sound primary again, or run `accept-loss` on the replica to take it as it is. |
+| The audit spool | Read the `spool_damaged` event, which records the gap and names the file that keeps the bad bytes. |
+| An authority node's fence log | Empty that node's data folder. |
+| An authority node's open Raft segment | The node fetches it again, and keeps the bad one as `damaged-log` for you to inspect. |

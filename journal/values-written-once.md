@@ -175,3 +175,29 @@ Three more steps were planned. Each was worked out against the code, and none wa
 | Make an only copy a set of one | `PrimaryLog`, `LogWitness` and half of `CopyLog`, about 500 lines | Its epochs would need numbers, and so a feature level, with the old way kept below that. `takeover.pml` must first learn that an only copy stays out where a follower would be rebuilt. |
 
 So each takes two releases: one that has both ways, and one that deletes the old. Begin with the last, which deletes most, and only when the second release is certain.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+Records stay bytes until they reach the engine (`Records`). A follower or replica first passes them through its own gate.
+The append log, the blob engine and the key-value engine take each row straight out of the frame (`Changes`), and the others make objects on their own thread.
+
+| A value is written to | On | Until |
+|---|---|---|
+| The write log | Each copy | Backups cover it. Its segment is then overwritten, unless the engine has borrowed it. |
+| The node's journal (`NodeJournal`), whose one sync stands in for those of all the logs | A node of over four copies, for syncs of up to 32 KiB | The logs are synced, which is after 64 MiB or at a purge. A start copies it to the logs. |
+| The received frames (`FrameRing`) | Each replica | The next checkpoint. Up to 256 MiB of those files are kept and overwritten, and a purge deletes them. |
+| The engine's files | Each copy and replica | It is deleted or erased, and then purged |
+
+**A value is written once on each node, until a purge.** The engine *borrows* the log's segment as a hard link, and stores only the value's place and checksum (`BorrowedSegments`, `Packs`).
+The next purge moves the values into the engine's own files, and drops the links. A blob of over 1 MiB has its own file beside the log, which the engine links to for good.
+
+A value is written twice in these cases:
+
+- The store is a queue.
+- A key-value or search copy has borrowed 256 segments, or about 2 GiB, since its last purge.
+- The shard has one copy, which only its log can repair (`LendingRule`).
+- The log and the data are on different file systems.
+- The log has not been purged since the copy was rebuilt from another, or restored from a scrubbed backup.
+- The value is shorter than 32 bytes, or than 512 in a blob store.

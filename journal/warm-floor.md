@@ -133,7 +133,7 @@ Judging by the fences that the node has, logging, and passing one barrier with t
 For erasures it can be made sound. A write that the late barrier refuses is like one whose answer was lost and which is sent again: it is refused, hidden and swept. The primary's engine would have to wait for the barrier,
 or a slow read could show the row. Writes that the node would refuse would have to wait for it too, since it may bring a reopening.
 
-**But a barrier also brings revoked tokens**, and a node that was cut off [learns of them before it serves](../docs/tokens.md#revoking-a-token). No sweep removes a revoked token's write.
+**But a barrier also brings revoked tokens**, and a node that was cut off [learns of them before it serves](../docs/securing.md#revoking-a-token). No sweep removes a revoked token's write.
 Leaving the frame uncommitted is not enough, because a follower has it and a takeover would commit it. It would take a lease on the list of tokens, or a record that undoes a frame. Neither was modelled.
 
 ## Not built

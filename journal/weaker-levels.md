@@ -38,3 +38,22 @@ Java programs were told that two empty lists mean complete, so gRPC lists weaker
 ## Waiting
 
 A vendor may take days. As a failure, that would raise an alert and be retried every 25 s. `Engine.pauseFor` puts such an erasure in a queue of its own, which holds no thread and no lane.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+A call to delete ends when the store answers it. Suppose that a call times out, or that its hub dies. A second call then settles the erasure, but nobody knows whether the first is still on its way.
+`cenotaph reopen` refuses, and names the store. Ask the store's owner whether any request for that subject is still running. If none is, record that with `cenotaph attest`, and reopen.
+In a counted store, an attestation only ends the calls, and never takes the place of a count.
+A paused hub may hold a call that the store's owner cannot see. So while a call is open, `attest` asks every hub, and is refused until each has answered or is written off.
+
+A recovery of the authority may lose the record of a call. So afterwards, `reopen` asks for that attestation for every subject who was erased before the recovery.
+
+A hub never asks a weaker store about a reopened subject. If the store joins after the reopening, the certificate gives it the status `not_checked`.
+
+A writer that does not use the library may have given a reopened subject new rows. The library cannot tell those from old ones. It leaves them alone, and that subject's writes and reads fail as `Unavailable`. After the raise, say whether the rows are old or new.
+
+If a service's `delete` or `erase` throws, the library answers 504, because it cannot know that the work has stopped. The hub tries again, and reopening that subject then needs an attestation.
+
+`removed` is not exact if a store leaves it out, has answered `waiting`, or is attested. A recovery of the authority can forget references, and the hubs then ask every store again.

@@ -121,3 +121,37 @@ Both mends went toward the model. The state now names the next roll, which a nod
 - The model has one mark for each node, and the code had one for each copy. [It now has one too](bugs/witness-3-only-a-new-copy-has-the-mark.md).
 - A recovery [asks for a former archive](bugs/witness-2-recovery-skips-the-former-archive.md) only if its own node's disk names it.
 - A cluster has no electors until each of its first nodes has had a mark. Disks from before then are like empty ones.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+If there is an archive, at least one member's must have the change in any case. A change that lacks its witnesses after a few seconds is in force, but the answer is 503 (`Witnesses`).
+That goes for an erasure, a request that must wait, a hold, a cancellation, a reopening, a lift, a revocation, a declaration, a move, a split and an order to the brakes.
+Other changes wait only for the nodes that are up, since they are how an operator mends an outage.
+
+A member that has passed the start-up gate and been vouched for is *cleared* (`RollbackCheck`). Until then it answers no barrier, start or read, and gives out no mark.
+It is also cleared if so many others are that the rest make no majority, so a restart of one member needs no store node.
+It then reads and commits only through a majority of cleared members, since the others may be put back later (`Clearance`).
+
+### When the nodes change
+
+Old disks know only the nodes of their time. So after a join, a drain, a write-off, a retirement or a change of second agents, both kinds of set are needed among the earlier nodes as well as the present ones.
+That ends once the earlier nodes have witnessed the change, usually within a second (`Electorate`). A node that is retired while it runs can be one of them.
+
+- A new node counts once it has a mark. One that has lost its mark does not vouch. It is given a new one only after a read through a cleared majority.
+- A new archive, or a new list of members, counts only once the store nodes have witnessed it (`ArchiveDebut`, `MemberChanges`).
+- A member's disk names the archive that it last wrote to. A restart reads that one even if it has been unset or replaced, and an emptied one does not vouch (`LastArchive`).
+
+### Exceptions
+
+- `cenotaph hold confirm`, which also ends a recovery, puts an operator's word in place of the witnesses. It clears the members that wait, and stops counting the nodes that have left. It is right only if no disk was put back, and those nodes can never run again.
+- A recovery clears the members, since it has just read every store node that is not lost.
+- Empty disks name no witnesses (`Founding`). A local cluster waits for one store node. A deployed one with no archive waits for `hold confirm`. With an archive it waits for every node of the built-in stores, or for `hold confirm` if `init` ran over a day ago.
+
+### Seals
+
+Witness marks and revocations carry a seal, which is an HMAC under the `seal_key` in the authority nodes' `node.json`. Their state holds it too, but their backups and the archive do not.
+Only a mark with a true seal proves that the disks are old. One without closes its own copy, which then vouches for nothing.
+
+Only the first agent keeps a mark that counts. So if the cluster has no other store and that agent is down, a new hold is in force but is not confirmed.

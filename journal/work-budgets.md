@@ -15,7 +15,7 @@ Earlier fixes had bounded such loops one at a time, as in [keys of large subject
 
 ## The rule
 
-Whatever runs on a shared thread pays a `WorkBudget` for each row that it visits, and a step has 10,000. Work that can stop and go on later stops. Work that cannot is thrown off the thread and begun again on one of its own. [The manual](../docs/large-subjects.md) lists what that means for each call.
+Whatever runs on a shared thread pays a `WorkBudget` for each row that it visits, and a step has 10,000. Work that can stop and go on later stops. Work that cannot is thrown off the thread and begun again on one of its own. [The manual](../docs/stores.md#large-subjects) lists what that means for each call.
 
 ## Options
 
@@ -70,3 +70,46 @@ The scan gains because it now seeks past an erased subject. The search gains bec
 | Sixteen stalled readers gave other exports 429 | Real. The stalled readers were cut off, but only after the call that needed room had been refused. An export now waits for a place, and one token cannot hold them all (`RouteLimit`). |
 | 46 writes ended `Unknown` during an erasure of 2M subjects with a copy down | Not reproduced in three runs at 100 writes a second, with a follower killed, a follower frozen, and everything on two cores. None of 39,802 writes failed, and the slowest took 0.9 s. `Unknown` takes 15 s without an answer. With one copy down, every write waits for the other two disks, so a stall of either is enough. The gate's loop also syncs the fence log after each 262,144 fences, which would add to such a stall. Neither was shown to be the cause. |
 | A takeover followed 10,000 half-sent requests | Not reproduced in three more rounds, in which the slowest write took 0.3 s. A primary that is silent for 0.75 s is replaced, and the machine's load was 30 to 135 when it was seen. |
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+Work on a shared thread is done in **steps**. A step visits at most about 10,000 rows, which takes 5 to 25 ms. Hidden rows count
+too. A row is hidden when its subject is erased and the sweep has not removed it yet.
+
+| Call | When one step is not enough |
+|---|---|
+| A list or a scan | The page ends early, and may be empty. Go on until `next` is the empty string. |
+| A take | The search for a job goes on in further steps. Even a take that would not wait is held for up to 2 s. If it then gets no job, the next take goes on from there. |
+| A count, a preview, a search or a get | It becomes a long read. |
+| A delete | It takes effect at once, and its rows are removed in the background. |
+| A sweep | It goes on after other work has had a turn. |
+
+For example, Ann is erased while 2 million of her jobs wait in front of one of Bob's. Workers get Bob's job after about 200
+steps. Writes, reads and acknowledgements are served between those steps.
+
+### Long reads
+
+A **long read** is a read that needs more than one step and cannot return a part of its answer. It runs on a thread of its own, so
+short reads never wait behind it. A list also becomes one if it must pass many hidden rows of a subject that has been reopened.
+
+- Up to four long reads run at a time on each copy. The others take turns with them, a step at a time.
+- A copy holds up to 64 long reads. One more is answered with 429, or `RESOURCE_EXHAUSTED` over gRPC.
+- A long read ends when its caller closes the connection or its deadline passes.
+
+A preview waits 5 s for each store. A store that needs longer is shown as uncounted. Counting a queue's 2 million jobs takes about
+that long, so ask the store itself with `GET /v1/subjects/SUBJECT/count`, which has no time limit.
+
+Acknowledgements and sweeps wait for no read, whether long or short.
+
+### Large deletes
+
+A queue and an append log keep every row that was written under a key, so one delete can remove millions. No read shows those rows once
+the delete is confirmed. A count of that subject waits until they have been removed, and so do the next checkpoint and backup.
+
+### For engine developers
+
+Every read of a `RowEngine` takes a `WorkBudget`, and pays it for each row that it visits. `Readers` runs reads, and `PendingDeletes` runs
+large deletes. `RowEngineContract` makes each call meet a subject of one size and one of ten times that size, and fails if any step
+grows. A sweep that stops early answers `Swept.more` from `Engine.step`, which an external store may use too.

@@ -98,3 +98,11 @@ a new primary's first take would have passed the tombstone of every finished job
 One queue with three copies, on one busy machine. The Java client sent 120,000 jobs while the primary was frozen and woken, and its
 successor killed. All were accepted, and the queue held 120,000. Over HTTP, four keyed writes were repeated after each of four takeovers,
 and added no job. Each new primary handed out the three taken jobs, and neither the finished one nor the dead letter.
+
+## Details of 0.6.0
+
+The manual gives the rule, and leaves these details out.
+
+The Java client arranges that by numbering its writes. A shard remembers about 50,000 such clients, and each one's newest 8 million writes. An older repeat is not stored, and its outcome is reported as unknown. A shard also remembers up to 32,768 refusals that their clients may not have heard. Beyond that it answers `Overloaded` instead of refusing.
+
+A shard remembers every key for two minutes, and the last 250,000 for longer.

@@ -65,7 +65,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | One thread's writes apply in order; a delayed call cannot erase a reopened subject | `WritesTest`, `AuthorityClientTest` | Test only |
 | [Relays](sizing.md#relays) | A relay's death costs no write and no promise | Kill one, and pause it; `bystander_failures` | 0 |
 | [Leases](../../docs/leases.md) | A lease keeps the promises through a cut, a pause and a stepped clock | The five promises' violations | None |
-| [Replication](../../docs/architecture.md#the-authoritys-own-disks) | Five nodes serve with two gone, and once all are back after all restart | Partitions and power losses | Held |
+| [Replication](../../docs/old-disks.md) | Five nodes serve with two gone, and once all are back after all restart | Partitions and power losses | Held |
 | | The rules for three nodes | Every violation, in run 5; `StartupGateTest`, `AuthorityFaultsTest` | None |
 | | A transfer of a snapshot that is cut short costs only time | Every violation, with the sender killed, and with the receiver's power cut | None |
 | | A slow transfer does not start again | `SlowTransferTest` | Test only |
@@ -74,12 +74,12 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | Nobody is erased until the holds are confirmed | Erase before and after `hold confirm` | Held |
 | | A restore keeps later tombstones and revocations, and makes a new key | Wipe all five disks, and `restore` from an older backup | Held |
 | | Logs that disagree | `OldAuthorityDisksTest` | Test only |
-| [Holds](../../docs/requests.md#legal-holds) | A held subject keeps its rows and writes, and lifting starts the erasure | Each step, with a power loss of all machines between | Held |
+| [Holds](../../docs/brakes.md#legal-holds) | A held subject keeps its rows and writes, and lifting starts the erasure | Each step, with a power loss of all machines between | Held |
 | | A hold and an erasure have one winner | 20 races, on two authority nodes | Held |
 | | Expiry and cancellation | Let one hold expire, and cancel a held request; `HoldsTest` | Held |
 | [Controls](../../docs/runbook.md#slowing-a-stores-sweeps) | A paused store hides rows, stays pending, and stays paused | Erase while it is paused, with that power loss between | Held |
 | | Adding, limiting and retiring a store; alerts | `StoreControlsTest` | Test only |
-| [Access](../../docs/tokens.md) | Roles, and a writer limited to some stores | Calls with no token and the wrong ones | Held |
+| [Access](../../docs/securing.md#tokens) | Roles, and a writer limited to some stores | Calls with no token and the wrong ones | Held |
 | | A revoked token is refused by every node, for good | Ask all nodes, before and after that power loss | Held |
 | [Deployment](../../docs/deploying.md) | All traffic is TLS, and Raft demands a certificate | Plain HTTP, and TLS with no CA or no certificate | Held |
 | | A node confirms only as itself | `DeploymentTest` | Test only |
