@@ -57,3 +57,23 @@ It settles the rest without asking, since each has a side that loses nothing:
 
 A change of members waits for a majority to apply it, so that any majority of the earlier members has one that knows of it. It waits for the store nodes, so that they would expose
 former members on old disks. It waits out the longest lease, because only the members that granted a lease know of it.
+
+## The whole manual rewritten for 0.6.0
+
+With the new features, the README and the manual had 69,400 words by `wc -w`, and the goal was 45,000. The sentences were already short, so the words had to come from whole facts.
+Each was kept if a user must act on it before anything fails, or if nothing would tell them of it afterwards.
+
+| What went | Where it is |
+|---|---|
+| The list of commands, and what their options do | `--help` |
+| Most of the list of HTTP calls | The OpenAPI file. The manual keeps the rules that the calls share, and the calls that an app needs. |
+| Second and third tellings, such as the rules for `delete` and `count` in each library's page, and a hub's settings file in each connector's | One page each |
+| Remedies that a refusal or a fault gives itself | Those messages |
+| Inner workings, tuning and rare cases | A last section, "Details of 0.6.0", in the matching files of this journal, and [the list of formats](stored-formats.md) |
+
+That last row is about 17,000 words, some of which repeat a rule for context. So most of the saving is a move, and the project's text as a whole is not much shorter.
+
+`promises.md` changed only in its links, and `faults.md` only in its opening, because every case there bounds a promise. Where another page repeated such a case, it now links there.
+The table of metrics was cut and then put back, since a test checks each name in it against a running node.
+
+A script listed every name in code type that the old pages had and that the new pages, `--help` and the OpenAPI file lack. That found the types of a subject column, the metrics of certificates and the names of the standard stores, which went back in.
