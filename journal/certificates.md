@@ -50,7 +50,7 @@ first purge. Nothing is stored; each copy is gathered and signed on request, and
 
 The manual gives the rule, and leaves these details out.
 
-- Stores that a hub reports together share the latest of their times, which is up to a second later than their own. | | `purged_at` | When the bytes left the last copy's files.
+- Stores that a hub reports together share the latest of their times, which is up to a second later than their own.
 - `rows_removed` may be short after a fault, or if copies disagree, and `count_exact` is then false.
 - Certificates from before feature level 6 were not kept.
 - A document that 0.2.0 or earlier issued, or whose record a recovery lost, is unconfirmed once its key is replaced. It can be fetched again. If it is known to be older than any theft, a file with only its key's block verifies it.

@@ -92,7 +92,7 @@ for each join, shared by the erasures that are swept together, and adds no work 
 The manual gives the rule, and leaves these details out.
 
 - A column that ignores case refuses a new spelling of an erased id.
-- A write gets `23514` if that name would be over 128 characters long, or if the value is not UTF-8 or looks like such a name itself.
+- A write gets `23514` if a subject's `invalid:` name would be over 128 characters long, or if the value is not UTF-8 or looks like such a name itself.
 - A join to the subject's own id counts as a subject column, and needs no parent.
 - The values of a `where` are compared as text, and a change of the type column is a move.
 - A cleared column cannot be filled in again until its link has an owner. An update that changes the sender gets `CE006` unless it also clears or changes `sender_iban`. Clear such columns first if the change comes from a parent or a referrer.
