@@ -62,7 +62,7 @@ next was accepted 32 ms after the store resumed.
 
 The manual gives the rule, and leaves these details out.
 
-- Values over 1 MiB have `maxBytesPerNode` to themselves, so they never crowd out small writes. | | `resends` | None | Hears of each write that the client sends again after a sending that may have been refused
+- Values over 1 MiB have `maxBytesPerNode` to themselves, so they never crowd out small writes.
 - One thread's accepted writes to one subject apply in the order sent, so a value over 1 MiB holds up its subject's later writes.
 - The client also notices when it sends a shard more than the shard can store. Once writes wait over 250 ms, it allows only enough in flight to keep the shard busy, which is one to five seconds' worth. Writes at the app's usual rate are exempt, so they ride out a takeover.
 - Once four calls to a shard are under way, further gets and lists wait up to 1 ms and share a call, which makes each much cheaper. In gRPC that call is `Rows.ReadMany`.
