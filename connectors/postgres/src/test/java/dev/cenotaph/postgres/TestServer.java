@@ -290,6 +290,10 @@ public final class TestServer implements AutoCloseable {
 
   /** Starts another server, which streams from this one. */
   public TestServer newStandby() throws IOException {
+    // A checkpoint, such as the next standby's, would remove the WAL that this one has yet to
+    // fetch.
+    configure("wal_keep_size = 64MB");
+    run("pg_ctl", "-D", "data", "reload");
     TestServer standby = new TestServer(programs);
     run("pg_basebackup", "-D", standby.data().toString(), "-R", "--checkpoint=fast", "--no-sync");
     // Only a checkpoint moves the point from which it would recover.
