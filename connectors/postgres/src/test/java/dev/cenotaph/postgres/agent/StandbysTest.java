@@ -1,9 +1,12 @@
 package dev.cenotaph.postgres.agent;
 
 import static dev.cenotaph.postgres.TestServer.sql;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Sleepers;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.postgres.attach.Attachment;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Read replicas of an attached database. */
@@ -71,6 +75,29 @@ class StandbysTest extends AttachedBank {
         lease(again, LONG);
         assertThat(sql(again, NOTES)).containsExactly("bo");
       }
+    }
+  }
+
+  /** Its lease is long, so that it does not end by itself on a busy machine. */
+  @Test
+  void theReportWaitsForOneThatLagsUntilItHasCaughtUp() throws Exception {
+    try (TestServer standby = server.newStandby();
+        Connection reader = standby.connect("app")) {
+      list(standby);
+      lease(reader, LONG);
+      pause(standby);
+
+      CompletableFuture<Void> reported =
+          CompletableFuture.runAsync(() -> Io.run(() -> report("ann")));
+      await()
+          .atMost(LONG)
+          .until(() -> reported.isDone() || Sleepers.anyIn(Standbys.class, "awaitReplay"));
+      assertThat(sql(reader, NOTES)).containsExactly("ann", "bo");
+      assertThat(reported).isNotDone();
+
+      standby.sql("SELECT pg_wal_replay_resume()");
+      reported.get(1, MINUTES);
+      assertThat(sql(reader, NOTES)).containsExactly("bo");
     }
   }
 
