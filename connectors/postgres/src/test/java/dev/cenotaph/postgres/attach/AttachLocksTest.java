@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * An attach or a detach outlasts apps that take tables in opposite orders, and ends none of them.
  */
 class AttachLocksTest extends AttachedBank {
+  private static final int LONGEST_WAIT_MS = 400;
+
   private volatile boolean busy = true;
 
   @ParameterizedTest
@@ -168,15 +171,24 @@ class AttachLocksTest extends AttachedBank {
     String read = "BEGIN; LOCK %s IN ACCESS SHARE MODE".formatted(table);
     String waiters =
         """
-        SELECT pid FROM pg_locks WHERE waitstart < clock_timestamp() - interval '%s ms'
-          AND pg_backend_pid() = ANY (pg_blocking_pids(pid))"""
+        SELECT waitstart < clock_timestamp() - interval '%s ms' FROM pg_locks
+        WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))"""
             .formatted(waitMs);
     sql(client, read);
     return start(
         () -> {
+          Stopwatch unwanted = Stopwatch.createStarted();
           while (busy) {
-            if (!sql(client, waiters).isEmpty()) {
+            List<String> longEnough = sql(client, waiters);
+            if (!longEnough.isEmpty()) {
+              unwanted.reset().start();
+            }
+            // A reader that was held up can miss a whole wait, and attach then rests until the read
+            // ends. The next read begins at once, so this gives the table to nobody.
+            boolean missed = waitMs < LONGEST_WAIT_MS && unwanted.elapsed().toSeconds() >= 5;
+            if (longEnough.contains("t") || missed) {
               sql(client, "COMMIT; " + read);
+              unwanted.reset().start();
             }
             Thread.sleep(10);
           }
