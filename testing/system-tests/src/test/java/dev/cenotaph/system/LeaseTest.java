@@ -32,19 +32,19 @@ class LeaseTest {
             new StoreSpec("payments", StoreKind.KEY_VALUE, 1, null, lease).withCopies(3, 0),
             new StoreSpec("strict", StoreKind.KEY_VALUE, 1, null));
     try (TestCluster cluster = TestCluster.up(dir, new Topology(3, stores))) {
-      cluster.put("payments-0", "payer", 1, "before").expect(200);
+      cluster.putOnPrimary(PAYMENTS, "payer", 1, "before").expect(200);
 
       AUTHORITY.forEach(node -> cluster.node(node).pause());
-      cluster.put("payments-0", "payer", 1, "during").expect(200);
+      cluster.putOnPrimary(PAYMENTS, "payer", 1, "during").expect(200);
       cluster.put("strict-0", "payer", 1, "during").expect(503);
       AUTHORITY.forEach(node -> cluster.node(node).resume());
 
-      cluster.put("payments-0", "payer", 1, "after").expect(200);
+      cluster.putOnPrimary(PAYMENTS, "payer", 1, "after").expect(200);
       PAYMENTS.forEach(node -> cluster.node(node).pause());
       String id = cluster.erase("payer");
       AUTHORITY.forEach(node -> cluster.node(node).pause());
       PAYMENTS.forEach(node -> cluster.node(node).resume());
-      cluster.put("payments-0", "payer", 1, "late").expect(503);
+      cluster.putOnPrimary(PAYMENTS, "payer", 1, "late").expect(503);
       AUTHORITY.forEach(node -> cluster.node(node).resume());
 
       cluster.awaitComplete(id);
@@ -62,12 +62,12 @@ class LeaseTest {
       cluster.operate("POST", "/v1/stores/strict/lease", Map.of("seconds", 5)).expect(400);
       cluster.operate("POST", "/v1/stores/payments/lease", Map.of("seconds", 61)).expect(400);
       cluster.operate("POST", "/v1/stores/payments/lease", Map.of("seconds", 60)).expect(200);
-      cluster.put("payments-0", "other", 1, "brings the order").expect(200);
-      cluster.put("payments-0", "other", 1, "claims the lease").expect(200);
+      cluster.putOnPrimary(PAYMENTS, "other", 1, "brings the order").expect(200);
+      cluster.putOnPrimary(PAYMENTS, "other", 1, "claims the lease").expect(200);
       AUTHORITY.forEach(node -> cluster.node(node).pause());
       // This refusal takes longer than the lease in the files.
       cluster.put("strict-0", "other", 1, "during").expect(503);
-      cluster.put("payments-0", "other", 1, "during").expect(200);
+      cluster.putOnPrimary(PAYMENTS, "other", 1, "during").expect(200);
       AUTHORITY.forEach(node -> cluster.node(node).resume());
     }
   }

@@ -39,12 +39,9 @@ class LostCopyTest {
     try (TestCluster up = TestCluster.up(dir.resolve("cluster"), new Topology(3, List.of(LEDGER)));
         Browser browser = new Browser(dir)) {
       cluster = up;
-      String lost = soon().until(this::primary, NODES::contains);
-      List<String> others = new ArrayList<>(NODES);
-      others.remove(lost);
       for (String subject : List.of("ann", "bob")) {
         for (String key : List.of("a", "b")) {
-          soon().until(() -> cluster.put(lost, subject, 1, key).status() == 200);
+          soon().until(() -> cluster.putOnPrimary(NODES, subject, 1, key).status() == 200);
         }
         NODES.forEach(node -> cluster.awaitCount(node, subject, 2));
       }
@@ -52,6 +49,9 @@ class LostCopyTest {
       assertThat(cluster.awaitComplete(before).at("/stores/ledger/rows_removed").asInt())
           .isEqualTo(2);
       assertThat(exported("bob")).hasSize(2);
+      String lost = soon().until(this::primary, NODES::contains);
+      List<String> others = new ArrayList<>(NODES);
+      others.remove(lost);
       aFollowerGivesNoPreview(others.get(0));
 
       cluster.node(lost).kill();

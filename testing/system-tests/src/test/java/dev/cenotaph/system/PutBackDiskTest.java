@@ -81,8 +81,7 @@ class PutBackDiskTest {
             .untilAsserted(() -> copy(disk.writes(), dir.resolve(node + "-writes")));
         copy(disk.auditSpool(), dir.resolve(node + "-spool"));
       }
-      String primary = cluster.look("/v1/shards").items().get(0).get("primary").asText();
-      cluster.put(primary, "ann", 1, "lost").expect(200);
+      cluster.putOnPrimary(COPIES, "ann", 1, "lost").expect(200);
       killAndStartCopies(
           cluster,
           () -> {

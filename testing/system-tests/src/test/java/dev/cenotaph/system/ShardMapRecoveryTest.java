@@ -56,8 +56,11 @@ class ShardMapRecoveryTest {
 
     cluster.node("ledger-0").kill();
     for (String member : AUTHORITY) {
-      soon().until(() -> stateOf("ledger-0", member), "down"::equals);
-      assertThat(stateOf("ledger-2", member)).isEqualTo("serving");
+      // The death can be known before the takeover has ended.
+      soon()
+          .until(
+              () -> List.of(stateOf("ledger-0", member), stateOf("ledger-2", member)),
+              List.of("down", "serving")::equals);
     }
     write("missed-by-the-first-primary");
     long epoch = shards().get(0).get("epoch").asLong();

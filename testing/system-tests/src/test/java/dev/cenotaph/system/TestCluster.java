@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
@@ -187,6 +188,22 @@ final class TestCluster implements AutoCloseable {
     String path = path(subject) + "/rows/" + encode(key);
     String value = "value of " + key;
     return send(node, tokens.writer(), "PUT", path, value, "Cenotaph-Generation", "" + generation);
+  }
+
+  /**
+   * Gives the answer of whichever of a shard's nodes leads. On a busy machine a primary can be
+   * replaced at any time, since 750 ms of silence is enough.
+   */
+  Answer putOnPrimary(List<String> nodes, String subject, long generation, String key) {
+    return soon()
+        .until(
+            () ->
+                nodes.stream()
+                    .map(node -> put(node, subject, generation, key))
+                    .filter(answer -> answer.status != 421)
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   Answer rows(String node, String subject) {
