@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,9 @@ class PutBackDiskTest {
     var ledger = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
     try (TestCluster cluster = TestCluster.up(dir, new Topology(3, List.of(ledger)))) {
       cluster.put("ledger-0", "ann", 1, "kept").expect(200);
+      // A spool from before the node's first mark could not vouch for the authority's restart. A
+      // hold is confirmed only once the node has synced a mark.
+      cluster.operate("POST", "/v1/holds", Map.of("subject", "bo", "reason", "Case")).expect(201);
       Layout disk = Layout.of(cluster.layout.config("ledger-0"));
       soon()
           .ignoreException(NoSuchFileException.class)
