@@ -21,6 +21,7 @@ abstract class SharedCluster {
   @BeforeEach
   void up() throws IOException {
     cluster.processes.up();
+    cluster.awaitWitnesses("ledger-0", "copy-0");
   }
 
   @AfterAll

@@ -58,6 +58,7 @@ class SplitStoreTest {
       assertThat(app.store("files").upload("ann", 1, "scan", new ByteArrayInputStream(blob)))
           .isInstanceOf(Outcome.Accepted.class);
       stores.forEach(spec -> fill(cluster, app.store(spec.name())));
+      cluster.awaitWitnesses("events-0", "files-0", "texts-0", "jobs-0");
       cluster.node("events-0").kill();
       stores.forEach(spec -> begin(cluster, spec.name(), 1));
       cluster.operate("POST", "/v1/holds", Map.of("subject", "ann", "reason", "Audit")).expect(201);

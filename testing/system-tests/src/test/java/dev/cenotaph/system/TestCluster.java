@@ -121,6 +121,21 @@ final class TestCluster implements AutoCloseable {
     return URLEncoder.encode(id, StandardCharsets.US_ASCII).replace(".", "%2E");
   }
 
+  /**
+   * For a test that stops one of these nodes at once, and then needs a change confirmed. The first
+   * node to start is the only witness until it has handed over, which may be after all serve.
+   */
+  void awaitWitnesses(String... nodes) {
+    soon()
+        .until(
+            () ->
+                layout.cluster().map().authority().stream()
+                    .map(member -> layout.folder(member.name()).messages())
+                    .flatMap(log -> Io.call(() -> Files.readString(log)).lines())
+                    .filter(line -> line.contains("The witnesses are"))
+                    .anyMatch(line -> Stream.of(nodes).allMatch(line::contains)));
+  }
+
   LocalNode node(String name) {
     return processes.node(name);
   }

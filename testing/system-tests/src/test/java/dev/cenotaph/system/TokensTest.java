@@ -47,6 +47,7 @@ class TokensTest {
             new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null),
             new StoreSpec("notes", StoreKind.KEY_VALUE, 1, null));
     cluster = TestCluster.up(dir, new Topology(3, stores));
+    cluster.awaitWitnesses("ledger-0", "notes-0");
   }
 
   @AfterEach

@@ -20,6 +20,8 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link Rolls} in step with the nodes in service. It first commits the next roll, and
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * its loop.
  */
 final class Electorate {
+  private static final Logger LOG = LoggerFactory.getLogger(Electorate.class);
   private static final Duration PACE = Duration.ofMillis(100);
 
   /** The next roll, which the command with this mark knew. */
@@ -39,6 +42,7 @@ final class Electorate {
   private final ToLongFunction<String> holds;
   private final LongConsumer handOut;
   private @Nullable Candidates candidates;
+  private Set<String> logged = Set.of();
   private boolean busy;
 
   /**
@@ -96,6 +100,10 @@ final class Electorate {
   private void review(View view, Access access) {
     Rolls rolls = Rolls.of(view, secondAgents);
     long version = view.controls().saved().getElectors().getVersion();
+    if (rolls.electors().equals(rolls.next()) && !rolls.electors().equals(logged)) {
+      logged = rolls.electors();
+      LOG.info("The witnesses are {}", new TreeSet<>(logged));
+    }
     if (view.controls().level() < Levels.OF_0_6) {
       // Such a list cannot name the next roll, so the present nodes stand for it.
       if (!rolls.electors().equals(rolls.present())
