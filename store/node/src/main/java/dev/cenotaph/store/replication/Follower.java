@@ -56,6 +56,8 @@ public final class Follower {
   private volatile @Nullable String obstacle;
   private volatile long heardNanos;
   private volatile long receivedNanos;
+  private volatile boolean storing;
+  private volatile long storedNanos;
   private volatile @Nullable String trouble = "It has not reached its primary yet";
 
   /** Stands for the pause before the next connection, if one is under way. On the loop. */
@@ -88,6 +90,7 @@ public final class Follower {
     lag = new Lag(loop::nanos);
     heardNanos = loop.nanos();
     receivedNanos = heardNanos;
+    storedNanos = heardNanos;
   }
 
   public void start() {
@@ -155,6 +158,13 @@ public final class Follower {
   /** For how long the primary has sent nothing. */
   public Duration silence() {
     return Duration.ofNanos(loop.nanos() - heardNanos);
+  }
+
+  /** The part of the silence since the last piece was stored. None is asked for until then. */
+  Duration waiting() {
+    return storing
+        ? Duration.ZERO
+        : Comparators.min(silence(), Duration.ofNanos(loop.nanos() - storedNanos));
   }
 
   /** For how long the primary has sent no record. */
@@ -272,6 +282,7 @@ public final class Follower {
     public void onPiece(LogPiece piece) {
       whileOpen(
           open -> {
+            storing = true;
             try {
               receive(piece);
               replayer.room().thenRun(() -> whileOpen(PrimaryLink.Subscription::request));
@@ -281,6 +292,9 @@ public final class Follower {
             } catch (IOException | UncheckedIOException e) {
               close(open);
               failed(e, RETRY);
+            } finally {
+              storedNanos = loop.nanos();
+              storing = false;
             }
           });
     }

@@ -78,7 +78,7 @@ public final class ServedMark {
     if (data.opened()) {
       settle(data.checkpointOffset());
     } else if (covers(data)
-        && follower.silence().compareTo(PRIMARY_SILENT) >= 0
+        && follower.waiting().compareTo(PRIMARY_SILENT) >= 0
         // One that has diverged will never catch up, and its rows can be had only by reading it.
         && (!fellBack || follower.diverged())) {
       data.open();
