@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
@@ -15,8 +16,6 @@ import dev.cenotaph.protocol.v1.TokenList;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -104,21 +103,17 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private void add(String store, int shard, BindableService service) throws IOException {
-    List<? extends SocketAddress> at = serve(spec(store, shard, 0, 0), service).getListenSockets();
-    nodes.add(spec(store, shard, port(at.get(0)), port(at.get(1))));
+    NodeSpec node = spec(store, shard, TestPorts.reserve(), TestPorts.reserve());
+    serve(node, service);
+    nodes.add(node);
   }
 
-  private Server serve(NodeSpec node, BindableService service) throws IOException {
+  private void serve(NodeSpec node, BindableService service) throws IOException {
     ClusterMap alone = new ClusterMap("test", stores, List.of(node));
     NodeConfig config =
         new NodeConfig(
             NodeConfig.FORMAT, node.name(), alone, "127.0.0.1", "", List.of(app), null, null);
     servers.put(node.name(), Servers.start(config, grants, List.of(service)));
-    return servers.get(node.name());
-  }
-
-  private static int port(SocketAddress address) {
-    return ((InetSocketAddress) address).getPort();
   }
 
   private static NodeSpec spec(String store, int shard, int port, int frames) {

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -130,14 +131,20 @@ class ReadsAndBlobsTest {
             .client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(3)))
             .store("documents");
     node.silentUploads = true;
+    // The large write waits behind the first, so that the other's time begins before its own.
+    var allWaiting = new CompletableFuture<Void>();
+    node.script = write -> allWaiting.thenRun(write::accept);
+    var first = impatient.write(Write.delete("s", 1, "first"));
     var large = impatient.write(Write.put("s", 1, "large", ByteString.copyFrom(random(2 << 20))));
     var behind = impatient.write(Write.delete("s", 1, "behind"));
+    allWaiting.complete(null);
+    assertThat(first.get()).isEqualTo(Outcomes.ACCEPTED);
 
     assertThat(impatient.write(Write.delete("other", 1, "beside")).get())
         .isEqualTo(Outcomes.ACCEPTED);
     assertThat(large.get()).isInstanceOf(Outcome.Unknown.class);
     assertThat(behind.get()).isInstanceOf(Outcome.Unreachable.class);
-    assertThat(node.keys()).containsExactly("beside");
+    assertThat(node.keys()).containsExactly("first", "beside");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.cenotaph.gate;
 
 import dev.cenotaph.gate.HubGate.Answer;
 import dev.cenotaph.gate.HubGate.Write;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ final class MergedCalls {
   private static final int IN_FLIGHT = 2;
 
   /** A hub that hangs holds up only the calls that were sent to it. */
-  private static final long LONGEST_WAIT_MS = 50;
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(50);
 
   private static final class Batch {
     final List<Write> writes = new ArrayList<>();
@@ -34,12 +35,18 @@ final class MergedCalls {
   }
 
   private final BiFunction<List<Write>, List<String>, Answer> send;
+  private final long longestWaitMs;
   private final Queue<Batch> latest = new ArrayDeque<>();
   private @Nullable Batch open;
 
   /** {@code send} answers for every subject, or throws. */
   MergedCalls(BiFunction<List<Write>, List<String>, Answer> send) {
+    this(send, LONGEST_WAIT);
+  }
+
+  MergedCalls(BiFunction<List<Write>, List<String>, Answer> send, Duration longestWait) {
     this.send = send;
+    longestWaitMs = longestWait.toMillis();
   }
 
   Answer call(List<Write> writes, List<String> reads) {
@@ -95,9 +102,9 @@ final class MergedCalls {
     }
   }
 
-  private static void awaitBriefly(Batch ahead) {
+  private void awaitBriefly(Batch ahead) {
     try {
-      var unused = ahead.answer.handle((a, e) -> true).get(LONGEST_WAIT_MS, TimeUnit.MILLISECONDS);
+      var unused = ahead.answer.handle((a, e) -> true).get(longestWaitMs, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {

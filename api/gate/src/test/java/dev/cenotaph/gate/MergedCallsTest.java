@@ -7,24 +7,29 @@ import dev.cenotaph.gate.HubGate.Answer;
 import dev.cenotaph.gate.HubGate.Reading;
 import dev.cenotaph.gate.HubGate.Verdict;
 import dev.cenotaph.gate.HubGate.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class MergedCallsTest {
   private static final int CALLERS = 60;
+  private static final Set<Thread.State> PARKED =
+      Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING);
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Semaphore sent = new Semaphore(0);
   private final CompletableFuture<Void> released = new CompletableFuture<>();
-  private final MergedCalls calls = new MergedCalls(this::hub);
 
   /** It gives each subject its number as its generation, and hangs on subject 0. */
   private Answer hub(List<Write> writes, List<String> reads) {
@@ -51,22 +56,21 @@ class MergedCallsTest {
 
   @Test
   void callsBehindASlowHubShareARequestAndGetTheirOwnVerdicts() throws Exception {
-    for (int i = 0; i < 2; i++) {
-      var unused = threads.submit(() -> calls.call(List.of(), List.of("0")));
-      sent.acquire();
-    }
-    CyclicBarrier together = new CyclicBarrier(CALLERS);
+    var calls = new MergedCalls(this::hub, Duration.ofHours(1));
+    hangTwo(calls);
     List<Future<Answer>> answers = new ArrayList<>();
     for (int n = 1; n <= CALLERS; n++) {
       List<Write> writes = nCopies(n % 3, new Write(Integer.toString(n), 1));
       List<String> reads = nCopies(n % 4, Integer.toString(n));
-      answers.add(
-          threads.submit(
-              () -> {
-                together.await();
-                return calls.call(writes, reads);
-              }));
+      var answer = new FutureTask<>(() -> calls.call(writes, reads));
+      answers.add(answer);
+      Thread caller = new Thread(answer);
+      caller.start();
+      while (!PARKED.contains(caller.getState()) && caller.isAlive()) {
+        Thread.sleep(1);
+      }
     }
+    released.complete(null);
 
     for (int n = 1; n <= CALLERS; n++) {
       assertThat(answers.get(n - 1).get())
@@ -77,6 +81,22 @@ class MergedCallsTest {
                   7,
                   "closed"));
     }
-    assertThat(sent.availablePermits()).isLessThan(CALLERS / 2);
+    assertThat(sent.availablePermits()).isOne();
+  }
+
+  @Test
+  void aHubThatHangsHoldsUpOnlyTheCallsThatWereSentToIt() throws Exception {
+    var calls = new MergedCalls(this::hub);
+    hangTwo(calls);
+
+    assertThat(calls.call(List.of(), List.of("1")).reads())
+        .containsExactly(new Reading(1, false, false));
+  }
+
+  private void hangTwo(MergedCalls calls) throws InterruptedException {
+    for (int i = 0; i < 2; i++) {
+      var unused = threads.submit(() -> calls.call(List.of(), List.of("0")));
+      sent.acquire();
+    }
   }
 }
