@@ -5,20 +5,17 @@ import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -158,8 +155,12 @@ class BorrowedValuesTest {
     try (var shard = new ThreeCopies(dir, kind, trimmed ? EAGER_TRIMMING : NO_TRIMMING)) {
       TestNode primary = shard.primary();
       TestNode hurt = shard.followers().get(0);
-      primary.put("bob", 0, 60);
-      hurt.awaitCaughtUpWith(primary);
+      // A follower that lags would put all the rows into one segment, which cannot be trimmed.
+      for (int row = 0; row < 60; row += 10) {
+        hurt.awaitNextSegment();
+        primary.put("bob", row, row + 10);
+        hurt.awaitCaughtUpWith(primary);
+      }
       hurt.store().backup().get();
       hurt.store().backup().get();
       until(() -> !trimmed || hurt.store().status().logStartOffset() > 5);
@@ -279,16 +280,13 @@ class BorrowedValuesTest {
 
   /** The files that hold a text, each counted once however many names it has. */
   private static Set<Object> filesWith(Path folder, String text) throws IOException {
-    Set<Object> files = new HashSet<>();
-    for (Path file : FileTrees.walk(folder)) {
-      try {
-        if (Files.isRegularFile(file) && Files.readString(file, ISO_8859_1).contains(text)) {
-          files.add(Files.getAttribute(file, "unix:ino"));
-        }
-      } catch (NoSuchFileException draft) {
-        // The node runs, and has renamed it.
-      }
-    }
-    return files;
+    return LiveFiles.inOnePass(
+        () -> {
+          Set<Object> files = new HashSet<>();
+          for (Path file : LiveFiles.holding(folder, text)) {
+            files.add(Files.getAttribute(file, "unix:ino"));
+          }
+          return files;
+        });
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,9 +28,7 @@ class ConfirmedReadsTest {
     try (var shard = new ThreeCopies(dir, StoreKind.QUEUE, TestNode.NO_TRIMMING)) {
       TestNode primary = shard.primary();
       primary.put("ann", 0, 1);
-      for (TestNode follower : shard.followers()) {
-        follower.close();
-      }
+      closeTogether(shard.followers());
 
       // It leads on for over a second, in which these must wait and not answer.
       var read =
@@ -57,11 +56,22 @@ class ConfirmedReadsTest {
       TestNode primary = shard.primary();
       shard.erased.add("ann");
       assertThat(primary.write("ann", "k", TestNode.text(""))).isEqualTo(TestNode.REFUSED);
-      for (TestNode follower : shard.followers()) {
-        follower.close();
-      }
+      closeTogether(shard.followers());
 
       assertThat(primary.write("ann", "k", TestNode.text("")).name()).isEqualTo("NOT_PRIMARY");
     }
+  }
+
+  /** A primary gives up only if its followers fall silent within a second of each other. */
+  private static void closeTogether(List<TestNode> followers) throws Exception {
+    var other =
+        new FutureTask<>(
+            () -> {
+              followers.get(1).close();
+              return true;
+            });
+    new Thread(other).start();
+    followers.get(0).close();
+    other.get();
   }
 }

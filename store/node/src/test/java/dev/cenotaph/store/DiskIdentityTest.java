@@ -15,7 +15,6 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.FolderOwner;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -111,9 +110,7 @@ class DiskIdentityTest {
   void aDiskThatIsPutBackToJustAfterTheLastMarkIsNoticed() throws Exception {
     until(() -> node.record.log.orElseThrow().getOffset() == 5);
     node.record.reachable = false;
-    Awaitility.await()
-        .ignoreException(NoSuchFileException.class)
-        .untilAsserted(() -> copy(node.layout().writes(), dir.resolve("old")));
+    copy(node.layout().writes(), dir.resolve("old"));
     node.put("ann", 5, 6);
     node.close();
     delete(node.layout().data());

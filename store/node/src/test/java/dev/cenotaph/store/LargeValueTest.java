@@ -146,11 +146,14 @@ class LargeValueTest {
   }
 
   private static List<Object> namesOfValuesInLog(TestNode node) throws IOException {
-    List<Object> links = new ArrayList<>();
-    for (Path file : MoreFiles.listFiles(node.layout().writes().resolve("values"))) {
-      links.add(Files.getAttribute(file, "unix:nlink"));
-    }
-    return links;
+    return LiveFiles.inOnePass(
+        () -> {
+          List<Object> links = new ArrayList<>();
+          for (Path file : MoreFiles.listFiles(node.layout().writes().resolve("values"))) {
+            links.add(Files.getAttribute(file, "unix:nlink"));
+          }
+          return links;
+        });
   }
 
   @Test

@@ -17,9 +17,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Tuning;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -264,19 +262,10 @@ class PurgeTest {
     }
   }
 
-  /** The next segment is prepared in the background, so a copy may have to start again. */
   private void copyLog(TestNode node, AtomicInteger steps) throws IOException {
     Path log =
         Files.createDirectories(dir.resolve("crash-" + steps.getAndIncrement() + "/main-0/log"));
-    TestNode.until(
-        () -> {
-          try {
-            TestNode.copy(node.layout().writes(), log.resolve("writes"));
-            return true;
-          } catch (NoSuchFileException | UncheckedIOException e) {
-            return false;
-          }
-        });
+    TestNode.copy(node.layout().writes(), log.resolve("writes"));
   }
 
   private static Value stage(TestNode node, String subject, ByteString value) throws IOException {

@@ -93,7 +93,7 @@ class ReplicaTest {
     StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
     map.addShardsBuilder().setPrimary(primary.name()).addCopiesBuilder().setNode(primary.name());
     long never = Long.MAX_VALUE;
-    replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO));
+    replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO, true));
     replica.host().learn(map.build());
     until(() -> replica.store().status().notFollowing() != null);
     replica.awaitServing();
@@ -372,7 +372,7 @@ class ReplicaTest {
     primary.put("bob", 0, 20);
 
     long never = Long.MAX_VALUE;
-    replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO));
+    replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO, true));
     until(() -> String.valueOf(replica.store().status().notFollowing()).contains("holds records"));
     until(() -> replica.custody().warnings().get().toString().contains("NOT_FOLLOWING"));
     assertThat(replica.store().status().appliedOffset()).isEqualTo(15);

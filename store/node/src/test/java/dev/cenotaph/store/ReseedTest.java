@@ -214,9 +214,12 @@ class ReseedTest {
     TestNode third = shard.followers().get(1);
     primary.put("old", 0, 5);
     third.awaitCaughtUpWith(primary);
+    third.awaitNextSegment();
     empty.loseDisk();
     writeUntilTrimmed();
     third.store().backup().get();
+    // A whole log would give the empty copy sound rows, with no need of a backup.
+    until(() -> third.store().status().logStartOffset() > 0);
     rotten = primary;
     for (TestNode each : inBoth ? List.of(primary, third) : List.of(primary)) {
       TestNode.damage(each.layout().data(), "0000300003");
@@ -237,6 +240,7 @@ class ReseedTest {
       upload.append(ByteString.copyFrom(blob));
       assertThat(first.write("bob", "scan", upload.finish())).isEqualTo(ACCEPTED);
     }
+    second.awaitNextSegment();
     writeUntilTrimmed();
     second.awaitCaughtUpWith(first);
     second.store().backup().get();

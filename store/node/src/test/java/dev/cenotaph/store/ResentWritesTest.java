@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
@@ -232,13 +231,7 @@ class ResentWritesTest {
   }
 
   private List<Path> filesWith(String bytes) throws IOException {
-    List<Path> found = new ArrayList<>();
-    for (Path file : FileTrees.walk(node.home())) {
-      if (Files.isRegularFile(file) && Files.readString(file, ISO_8859_1).contains(bytes)) {
-        found.add(file);
-      }
-    }
-    return found;
+    return LiveFiles.holding(node.home(), bytes);
   }
 
   private List<String> send(Write... batch) throws Exception {

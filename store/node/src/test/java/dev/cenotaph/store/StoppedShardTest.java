@@ -4,7 +4,6 @@ import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -26,6 +25,7 @@ import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -369,13 +369,11 @@ class StoppedShardTest {
   }
 
   private static List<Path> filesWithRows(TestNode node) throws IOException {
-    return FileTrees.walk(node.home()).stream()
-        .filter(Files::isRegularFile)
-        .filter(
-            file ->
-                Io.call(() -> Files.readString(file, ISO_8859_1)).contains("00003".repeat(2))
-                    || file.toString().endsWith(".sst"))
-        .toList();
+    List<Path> files = new ArrayList<>(LiveFiles.holding(node.home(), "00003".repeat(2)));
+    LiveFiles.inOnePass(() -> FileTrees.walk(node.home())).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .forEach(files::add);
+    return files;
   }
 
   private void writeOff(TestNode node, boolean off) {

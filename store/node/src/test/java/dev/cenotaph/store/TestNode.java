@@ -45,9 +45,10 @@ import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
 import io.grpc.Server;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -161,9 +162,7 @@ final class TestNode implements AutoCloseable {
   /** Copies the log and the spool of a running node. */
   void snapshot(Path to) {
     Io.run(() -> Files.createDirectories(to));
-    Awaitility.await()
-        .ignoreException(NoSuchFileException.class)
-        .untilAsserted(() -> copy(layout().writes(), to.resolve("writes")));
+    Io.run(() -> copy(layout().writes(), to.resolve("writes")));
     Io.run(() -> copy(layout().auditSpool(), to.resolve("spool")));
   }
 
@@ -271,6 +270,12 @@ final class TestNode implements AutoCloseable {
     passed.join();
   }
 
+  /** A full segment grows until the next is prepared, and tests count on where segments end. */
+  void awaitNextSegment() throws Exception {
+    Loop preparer = (Loop) assertThat(node).extracting("role.current.threads.preparer").actual();
+    CompletableFuture.runAsync(() -> {}, preparer).get(60, SECONDS);
+  }
+
   /** Holds up checkpoints and backups until the result is run. */
   Runnable hangUpkeep() {
     var released = new CompletableFuture<Void>();
@@ -286,6 +291,7 @@ final class TestNode implements AutoCloseable {
 
   /** Writes a value that needs a side file, and is made of this text. */
   void upload(String subject, String key, String text) throws Exception {
+    awaitNextSegment();
     try (Upload upload = node.upload(subject, 1)) {
       upload.append(ByteString.copyFromUtf8(text.repeat(Limits.VALUE_BYTES / text.length() + 1)));
       assertThat(write(subject, key, upload.finish())).isEqualTo(ACCEPTED);
@@ -444,6 +450,7 @@ final class TestNode implements AutoCloseable {
   /** Writes the subject's rows with the {@link #keys} of this range, one frame each. */
   void put(String subject, int from, int to) throws Exception {
     for (String key : keys(from, to)) {
+      awaitNextSegment();
       Outcome outcome = write(subject, key, text(key.repeat(100)));
       if (!outcome.equals(ACCEPTED)) {
         throw new AssertionError(key + " was " + outcome);
@@ -477,32 +484,38 @@ final class TestNode implements AutoCloseable {
         .until(condition);
   }
 
-  /** Changes each file's copies of a text, as a bad sector might. */
+  /** Changes each file's copies of a text, as a bad sector might. It writes no other byte. */
   static void damage(Path folder, String text) throws IOException {
-    for (Path file : FileTrees.walk(folder)) {
-      String bytes =
-          Files.isRegularFile(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
-      if (bytes.contains(text)) {
-        Files.writeString(
-            file,
-            bytes.replace(text, "x".repeat(text.length())),
-            StandardCharsets.ISO_8859_1,
-            StandardOpenOption.WRITE);
-      }
-    }
+    byte[] rot = "x".repeat(text.length()).getBytes(StandardCharsets.ISO_8859_1);
+    LiveFiles.inOnePass(
+        () -> {
+          for (Path file : LiveFiles.holding(folder, text)) {
+            String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+            try (FileChannel out = FileChannel.open(file, StandardOpenOption.WRITE)) {
+              for (int at = bytes.indexOf(text);
+                  at >= 0;
+                  at = bytes.indexOf(text, at + rot.length)) {
+                out.write(ByteBuffer.wrap(rot), at);
+              }
+            }
+          }
+          return folder;
+        });
   }
 
   static void delete(Path folder) throws IOException {
     MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  /** Makes {@code to} a copy of a stopped node's folder. */
+  /** Makes {@code to} a copy of a folder. */
   static void copy(Path from, Path to) throws IOException {
-    if (Files.exists(to)) {
-      delete(to);
-    }
-    for (Path path : FileTrees.walk(from)) {
-      Files.copy(path, to.resolve(from.relativize(path)));
-    }
+    LiveFiles.inOnePass(
+        () -> {
+          FileTrees.delete(to);
+          for (Path path : FileTrees.walk(from)) {
+            Files.copy(path, to.resolve(from.relativize(path)));
+          }
+          return to;
+        });
   }
 }

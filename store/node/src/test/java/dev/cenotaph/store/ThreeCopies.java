@@ -23,7 +23,8 @@ final class ThreeCopies implements AutoCloseable {
   private final Tuning tuning;
 
   ThreeCopies(Path dir, StoreKind kind, Tuning tuning) throws IOException {
-    this.tuning = tuning;
+    // A stall of the machine's disk would otherwise change the primary under a test.
+    this.tuning = tuning.onOneDisk();
     NAMES.forEach(name -> ports.add(TestPorts.reserve()));
     NAMES.forEach(name -> nodes.add(new TestNode(dir, kind, this, nodes.size())));
     start(nodes.toArray(TestNode[]::new));

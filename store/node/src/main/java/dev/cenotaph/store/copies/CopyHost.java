@@ -37,6 +37,11 @@ public interface CopyHost {
     return false;
   }
 
+  /** Whether a primary whose syncs are slow is to hand over to a quicker follower. */
+  default boolean leavesSlowDisk() {
+    return true;
+  }
+
   /** Whether one of the copy's disks is nearly full. */
   default boolean isFull() {
     return false;

@@ -66,7 +66,7 @@ final class Fitness {
 
   /** To be called at each tick. */
   @Nullable HandOver judge(ShardState state) {
-    boolean slow = awaitsSameSync();
+    boolean slow = awaitsSameSync() && host.leavesSlowDisk();
     boolean late = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0;
     cutOffTicks = late ? cutOffTicks + 1 : 0;
     // A node with a lease sends few barriers, but its heartbeats go unanswered too.

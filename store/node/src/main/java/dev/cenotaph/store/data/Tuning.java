@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param keepLogBytes how much log is kept for slow replicas even when backups cover it
  * @param checkpointRecords how many applied records bring a checkpoint forward
  * @param replicaPatience how long a replica may fail to follow before it says so
+ * @param leavesSlowDisk whether a primary whose syncs are slow hands over to a quicker follower
  */
 public record Tuning(
     long segmentBytes,
@@ -17,7 +18,8 @@ public record Tuning(
     long keepLogBytes,
     Duration checkpointInterval,
     long checkpointRecords,
-    Duration replicaPatience) {
+    Duration replicaPatience,
+    boolean leavesSlowDisk) {
   public static final Tuning DEFAULT =
       new Tuning(8L << 20, 256L << 20, 1L << 30, Duration.ofSeconds(30), 1_000_000);
 
@@ -33,7 +35,8 @@ public record Tuning(
         keepLogBytes,
         checkpointInterval,
         checkpointRecords,
-        Duration.ofSeconds(10));
+        Duration.ofSeconds(10),
+        true);
   }
 
   /**
@@ -43,6 +46,24 @@ public record Tuning(
   public Tuning staggered() {
     long bytes = backupAfterBytes + ThreadLocalRandom.current().nextLong(backupAfterBytes / 2);
     return new Tuning(
-        segmentBytes, bytes, keepLogBytes, checkpointInterval, checkpointRecords, replicaPatience);
+        segmentBytes,
+        bytes,
+        keepLogBytes,
+        checkpointInterval,
+        checkpointRecords,
+        replicaPatience,
+        leavesSlowDisk);
+  }
+
+  /** The same, for copies that share one disk, where a hand-over would gain nothing. */
+  public Tuning onOneDisk() {
+    return new Tuning(
+        segmentBytes,
+        backupAfterBytes,
+        keepLogBytes,
+        checkpointInterval,
+        checkpointRecords,
+        replicaPatience,
+        false);
   }
 }

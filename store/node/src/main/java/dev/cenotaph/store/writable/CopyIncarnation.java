@@ -252,6 +252,11 @@ final class CopyIncarnation implements CopyHost, Closeable {
   }
 
   @Override
+  public boolean leavesSlowDisk() {
+    return context.tuning().leavesSlowDisk();
+  }
+
+  @Override
   public boolean isFull() {
     return context.room().full(context.layout()) != null;
   }

@@ -115,7 +115,9 @@ class RowsServiceTest {
     node.store.verdict = write -> Rejection.newBuilder().setTurnedAway(why).build();
     List<Mutation> writes = Collections.nCopies(1000, put("k".repeat(128), 1));
     var stream = writer.write();
-    int sent = 0;
+    // The first waits for the connection, however long that takes.
+    stream.write(batch(0, writes));
+    int sent = writes.size();
     try {
       for (; sent < 2_000_000; sent += writes.size()) {
         stream.write(batch(sent, writes), 1, SECONDS);
