@@ -17,4 +17,4 @@ only after an answer that does not say so. Until then it says that it is waiting
 **Test.** `SecondAgentTest.theFirstMayDieAsSoonAsTheSecondIsNotOffTheRoll`, with the mutant `second-agent-stands-by-early`. `itStaysOffTheRollIfTheFirstDiedBeforeItCame` shows the example's state.
 
 **What remains.** The second process of any cluster joins the roll in the same way, be it a hub or a store's node, and says "serving" a few tenths of a second before that.
-If the only elector dies in that time, changes stay unconfirmed until it returns or an operator runs `hold confirm`. "Serving" is true of such a node, and must not wait for the roll, or a lost elector would keep its replacement from serving.
+If the only elector dies in that time, changes stay unconfirmed until it returns, or an operator writes it off and runs `hold confirm`. "Serving" is true of such a node, and must not wait for the roll, or a lost elector would keep its replacement from serving.

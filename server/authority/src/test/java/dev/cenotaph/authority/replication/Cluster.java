@@ -188,6 +188,24 @@ final class Cluster implements AutoCloseable {
     return leader[0];
   }
 
+  /**
+   * Returns the leader, and keeps the others from standing until they are restarted. A busy machine
+   * could otherwise elect one of them, or make the leader hand over for its slow disk.
+   */
+  int lastingLeader() throws InterruptedException {
+    int chosen = leader();
+    List<Integer> others = running.keySet().stream().filter(member -> member != chosen).toList();
+    await(
+        "the others to give way",
+        () -> {
+          others.forEach(other -> replication(other).handOver());
+          return fence(chosen).catchUp().handle((done, failure) -> failure == null).join()
+              && fence(chosen).leads()
+              && others.stream().noneMatch(other -> fence(other).leads());
+        });
+    return chosen;
+  }
+
   /** Commits a fence command, trying again after a failure as any caller must. */
   void commit(int member, String command) throws InterruptedException {
     ByteString bytes = ByteString.copyFromUtf8(command);

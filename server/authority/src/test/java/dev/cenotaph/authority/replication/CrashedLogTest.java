@@ -32,31 +32,33 @@ class CrashedLogTest {
   @Test
   void aHalfWrittenLastEntryIsDroppedAndFetchedAgain() throws Exception {
     try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      int member = followerInALastingTerm(cluster);
       cluster.commit(0, "first");
       cluster.commit(0, "torn in two");
-      cluster.read(1);
-      cluster.stop(1);
-      tear(cluster.disk(1), "in two");
+      cluster.read(member);
+      cluster.stop(member);
+      tear(cluster.disk(member), "in two");
 
       ListMachine recovered = new ListMachine();
-      new StoppedGroup(cluster.backUp(1).resolve("raft"), Replication.FENCE)
+      new StoppedGroup(cluster.backUp(member).resolve("raft"), Replication.FENCE)
           .replay(recovered, () -> {});
       assertThat(recovered.commands()).containsOnly("first");
 
-      cluster.start(1);
-      assertThat(cluster.read(1)).containsExactly("first", "torn in two");
+      cluster.start(member);
+      assertThat(cluster.read(member)).containsExactly("first", "torn in two");
     }
   }
 
   @Test
   void damageBeforeTheLastEntryIsRefusedByARecoveryAndFetchedAgainByAMember() throws Exception {
     try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      int member = followerInALastingTerm(cluster);
       cluster.commit(0, "first");
       cluster.commit(0, "second");
       cluster.commit(0, "third");
-      cluster.read(1);
-      cluster.stop(1);
-      Path group = cluster.disk(1).resolve("raft/fence");
+      cluster.read(member);
+      cluster.stop(member);
+      Path group = cluster.disk(member).resolve("raft/fence");
       LogSegmentPath open = Iterables.getLast(new RaftLogFiles(group).list());
       byte[] whole = Files.readAllBytes(open.getPath());
       int end = Bytes.indexOf(whole, "second".getBytes(StandardCharsets.UTF_8));
@@ -78,9 +80,9 @@ class CrashedLogTest {
       }
       byte[] damaged = Files.readAllBytes(open.getPath());
 
-      cluster.start(1);
+      cluster.start(member);
 
-      assertThat(cluster.read(1)).containsExactly("first", "second", "third");
+      assertThat(cluster.read(member)).containsExactly("first", "second", "third");
       assertThat(group.resolve("damaged-log")).hasBinaryContent(damaged);
     }
   }
@@ -116,10 +118,11 @@ class CrashedLogTest {
   @Test
   void aWholeLogIsWrittenAgainBeforeItIsTrusted() throws Exception {
     try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      int member = followerInALastingTerm(cluster);
       cluster.commit(0, "first");
-      cluster.read(1);
-      cluster.stop(1);
-      RaftLogFiles files = new RaftLogFiles(cluster.disk(1).resolve("raft/fence"));
+      cluster.read(member);
+      cluster.stop(member);
+      RaftLogFiles files = new RaftLogFiles(cluster.disk(member).resolve("raft/fence"));
       files.mend(LogPosition.NONE);
       Path open = Iterables.getLast(files.list()).getPath();
       byte[] whole = Files.readAllBytes(open);
@@ -130,6 +133,11 @@ class CrashedLogTest {
       assertThat(open).hasBinaryContent(whole);
       assertThat(Files.getLastModifiedTime(open).toMillis()).isPositive();
     }
+  }
+
+  /** A new term begins a new segment, and these tests need their commands in the last one. */
+  private static int followerInALastingTerm(Cluster cluster) throws InterruptedException {
+    return (cluster.lastingLeader() + 1) % 3;
   }
 
   /** Leaves the zeros that Ratis writes ahead, from a text on. */

@@ -128,7 +128,7 @@ class RatisFaultsTest {
   /** RATIS-2834. Ratis takes the failure for immediate if its pool is quicker than the caller. */
   @Test
   void aLeaderWhoseHandOverFailsAtOnceTakesWrites() throws Exception {
-    int first = cluster.startAll().leader();
+    int first = cluster.startAll().lastingLeader();
     cluster.commit(first, "before");
     RatisServer server = (RatisServer) get(get(cluster.replication(first), "fence"), "server");
     long term = server.term();

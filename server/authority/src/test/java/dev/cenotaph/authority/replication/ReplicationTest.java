@@ -3,11 +3,13 @@ package dev.cenotaph.authority.replication;
 import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import io.grpc.Status;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -15,16 +17,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicationTest {
+  private static final int IN_FLIGHT = 30;
+
   @TempDir Path root;
 
   @Test
   void anyMemberCommitsAndEveryMemberAppliesInOneOrder() throws Exception {
     try (Cluster cluster = new Cluster(root, 3).startAll()) {
       cluster.commit(0, "first");
-      List<CompletableFuture<ByteString>> answers =
-          IntStream.range(0, 300)
-              .mapToObj(i -> cluster.fence(i % 3).submit(ByteString.copyFromUtf8("c" + i)))
-              .toList();
+      // A call's deadline runs while it queues, so all at once would time the machine's disk.
+      List<CompletableFuture<ByteString>> answers = new ArrayList<>();
+      for (int i = 0; i < 300; i++) {
+        if (i >= IN_FLIGHT) {
+          answers.get(i - IN_FLIGHT).join();
+        }
+        answers.add(cluster.fence(i % 3).submit(ByteString.copyFromUtf8("c" + i)));
+      }
       for (int i = 0; i < answers.size(); i++) {
         assertThat(answers.get(i).join().toStringUtf8()).isEqualTo("c" + i);
       }
@@ -89,12 +97,10 @@ class ReplicationTest {
       for (int i = 0; i < 12; i++) {
         cluster.commit(leader, i + "x".repeat(4 << 20));
       }
-      // Files.walk would throw if the leader deleted an old snapshot meanwhile.
-      File group = cluster.disk(leader).resolve("raft/fence").toFile();
-      assertThat(fileTraverser().breadthFirst(group))
-          .as("the first segment is purged")
-          .anyMatch(file -> file.getName().startsWith("log_"))
-          .noneMatch(file -> file.getName().startsWith("log_0-"));
+      // A purge runs in the background, and either of these may lead by now.
+      for (int member : List.of(leader, wiped)) {
+        Cluster.await("a purge", () -> hasPurgedItsFirstSegment(cluster.disk(member)));
+      }
 
       cluster.start(lagging);
       assertThat(cluster.read(lagging)).hasSize(13).isEqualTo(cluster.read(leader));
@@ -136,6 +142,16 @@ class ReplicationTest {
       assertThat(cluster.read(leader)).hasSize(8);
       assertThat(cluster.fenceMachine(leader).slowApplied()).isLessThan(3);
     }
+  }
+
+  /** Files.walk would throw if the member deleted an old snapshot meanwhile. */
+  private static boolean hasPurgedItsFirstSegment(Path disk) {
+    List<String> names =
+        Streams.stream(fileTraverser().breadthFirst(disk.resolve("raft/fence").toFile()))
+            .map(File::getName)
+            .toList();
+    return names.stream().anyMatch(name -> name.startsWith("log_"))
+        && names.stream().noneMatch(name -> name.startsWith("log_0-"));
   }
 
   static Status.Code failure(CompletableFuture<?> call) {

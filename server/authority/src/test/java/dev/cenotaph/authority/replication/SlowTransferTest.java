@@ -14,9 +14,11 @@ import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.apache.ratis.grpc.util.StreamObserverWithTimeout;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -31,9 +33,12 @@ class SlowTransferTest {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(24);
   private static final int COMMANDS_A_BURST = 8;
 
-  /** A busy machine may elect another leader, which starts a transfer of its own. */
+  /** On a busy machine the leader may need a new term, in which it starts a new transfer. */
   private final SetMultimap<Long, Long> offeredByTerm =
       Multimaps.synchronizedSetMultimap(HashMultimap.create());
+
+  /** When a leader offered a second snapshot, counted from just before the member's start. */
+  private final List<Duration> secondOffers = new CopyOnWriteArrayList<>();
 
   private volatile CompletableFuture<Boolean> stalled = new CompletableFuture<>();
   private volatile CompletableFuture<Boolean> released = new CompletableFuture<>();
@@ -46,8 +51,8 @@ class SlowTransferTest {
       throws Exception {
     try (Cluster cluster = new Cluster(root, 3)) {
       int leader = start(cluster);
-      // Every transfer must pass, but one that a new leader takes over shows nothing.
-      for (int turn = 0; turn < 5 && offeredByTerm.keySet().size() != 1; turn++) {
+      // Every transfer must pass, but one that times out or outlasts its term shows nothing.
+      for (int turn = 0; turn < 5 && offeredByTerm.size() != 1; turn++) {
         leader = cluster.leader();
         transferBesideABurst(cluster, leader);
       }
@@ -107,7 +112,9 @@ class SlowTransferTest {
     released = new CompletableFuture<>();
     int emptied = emptyFollowerOf(cluster, leader);
 
-    CodeInjectionForTesting.put(CHUNK_ARRIVES, (local, remote, request) -> arrives(request[0]));
+    Stopwatch sinceStart = Stopwatch.createStarted();
+    CodeInjectionForTesting.put(
+        CHUNK_ARRIVES, (local, remote, request) -> arrives(request[0], sinceStart));
     try {
       cluster.start(emptied);
       Cluster.await("the transfer to begin", stalled::isDone);
@@ -118,13 +125,17 @@ class SlowTransferTest {
       released.complete(true);
       CodeInjectionForTesting.remove(CHUNK_ARRIVES);
     }
-    assertThat(offeredByTerm.asMap().values())
-        .allSatisfy(indexes -> assertThat(indexes).hasSize(1));
+    assertThat(secondOffers)
+        .as("second snapshots, which only a burst that outlasts a chunk's timeout excuses")
+        .allSatisfy(time -> assertThat(time).isGreaterThanOrEqualTo(CHUNK_TIMEOUT));
   }
 
+  /**
+   * A leader that is replaced never hangs up, and a chunk that waits for that would block for ever.
+   */
   private static int start(Cluster cluster) throws Exception {
     cluster.snapshots = new SnapshotInterval(1000, 8 << 20);
-    return cluster.startAll().leader();
+    return cluster.startAll().lastingLeader();
   }
 
   /** Returns a member that is stopped, and will need a snapshot. */
@@ -173,13 +184,17 @@ class SlowTransferTest {
         .anyMatch(frame -> frame.getClassName().equals(StreamObserverWithTimeout.class.getName()));
   }
 
-  private boolean arrives(Object request) {
+  private boolean arrives(Object request, Stopwatch sinceStart) {
     var install = (InstallSnapshotRequestProto) request;
     var chunk = install.getSnapshotChunk();
     if (chunk.getRequestIndex() == 0) {
       return true;
     }
-    offeredByTerm.put(install.getLeaderTerm(), chunk.getTermIndex().getIndex());
+    long term = install.getLeaderTerm();
+    if (offeredByTerm.put(term, chunk.getTermIndex().getIndex())
+        && offeredByTerm.get(term).size() > 1) {
+      secondOffers.add(sinceStart.elapsed());
+    }
     stalled.complete(true);
     return released.join();
   }

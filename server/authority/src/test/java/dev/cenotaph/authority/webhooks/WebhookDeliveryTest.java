@@ -163,7 +163,7 @@ class WebhookDeliveryTest extends ApiTest {
     deliverSince(0);
 
     await().atMost(Duration.ofSeconds(50)).until(() -> Set.copyOf(accepted).size() == 40);
-    assertThat(Duration.ofNanos(arrivals.get(inFlight) - arrivals.get(0)))
+    assertThat(Duration.ofNanos(arrivals.get(inFlight) - arrivals.get(inFlight - 1)))
         .isGreaterThan(Duration.ofSeconds(4));
   }
 
