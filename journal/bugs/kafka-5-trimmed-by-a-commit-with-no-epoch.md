@@ -2,23 +2,33 @@
 
 KafkaJS commits no leader epoch, and never goes back when a log is cut. If the log had grown past its commit again before the hub looked, the hub deleted the records that had taken the lost offsets.
 
+## The rule
+
+Nothing in a log tells whether a leader other than the first began with all of it. So the hub takes the first record that it reads of any such leader as the start of a stretch that may have been skipped.
+The stretch ends at the furthest commit with no epoch that the hub then finds, and has at least that one record. Such a commit trims up to the stretch, and no further until the stretch has left.
+It leaves by retention, or when an operator who knows that nothing was lost deletes it. The erasure's `waiting_for` names the group and that way on.
+
+The rule needs no memory, since a hub that starts reads every record, and its first is then the first of a leader. That is also the cost. Once a partition has had a second leader, a KafkaJS group needs the operator or the retention after each change of leader, each restart of the sweeping hub and each outage of Kafka.
+
 ## Options
 
 | Option | Verdict |
 |---|---|
 | Have the library put the epoch in the commit's metadata | Rejected on paper. The consumer still skips the records, and its next commit is sound. |
-| Have the library go back as well | Not built. It needs an admin client, the last commit's metadata, and a second reading of the partition at every change of leader. |
-| Never trim past a change of epoch by such a commit | Rejected on paper. Every rolling restart would leave erasures to wait for retention, and a hub that has just started cannot tell whether an epoch begins at the first offset. |
-| **Go by such a commit only where the log is not thought to have been cut** | Chosen. |
+| Have the library go back as well | Not built. It needs an admin client, the last commit's metadata, and a second reading of the partition at every change of leader. It would remove the cost. |
+| Go by such a commit unless the topic allows unclean elections, or the hub has seen the log lose its end | Built first, and replaced. It lost a record when the election was forced and the hub had not read the old end. |
+| Take the log's end at the change of leader as the stretch's end | Rejected on paper. A trimmed log is empty then, while a consumer may be ahead of its own commit. |
+| Go by such a commit only under the first leader | Rejected on paper. It is simpler, but no operator could ever start the trimming again. |
+| Remember the stretches across an outage | Rejected on paper. Restored disks give the same epoch out again. |
 
-Such a commit now counts as none while the topic has `unclean.leader.election.enable`, which needs no memory and has no race with the election.
-It also counts as none once the hub has found that a log lacks records which it had read, until the lost offsets have left. `Cuts` remembers that apart from the `Cleaner`, which the outage before such an election ends. The erasure's `waiting_for` names the group and the way on.
+`KafkaFaultsTest.norDoesOneThatNamesNoEpoch` has an allowed, a forced and an unseen election on real brokers. The last lost a record until this rule. `PartitionLogTest` has the stretch's bounds.
 
-## What is open
+## Commits that do name an epoch
 
-An operator forces the election or restores disks, and the hub that trims has not read the old end, or has restarted since. Having the library go back would close that.
+Restored disks take the epoch back too, so a consumer that outlived them could commit an epoch that the partition had not reached. No later epoch stopped that commit. It now counts as none until it is replaced, like one past the end, and the erasure says so.
+The hub also forgot those commits whenever Kafka was silent for four seconds, and now keeps them.
 
-`KafkaFaultsTest.norDoesOneThatNamesNoEpoch` has all three cases on real brokers. Each lost a record before, and the last is expected to fail.
+Neither the hub nor Kafka's own consumers can tell two logs apart that have the same epoch at the same offset. That takes a restore of the controllers' disks under running consumers, so the manual says to stop those first.
 
 ## Holds
 

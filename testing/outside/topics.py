@@ -103,6 +103,18 @@ class Jobs:
         until_kafka_answers(
             "the topic is made", lambda: self.admin.create_topics([topic])[JOBS].result()
         )
+        self.await_brokers()
+
+    def await_brokers(self):
+        """Each broker learns of a change by itself. A new client asks the one that it is given."""
+
+        def knows(address):
+            admin = AdminClient({**self.client, "bootstrap.servers": address})
+            topics = until_kafka_answers("a broker serves", lambda: admin.list_topics(timeout=5))
+            return JOBS in topics.topics and len(topics.topics[JOBS].partitions) == self.partitions
+
+        addresses = self.client["bootstrap.servers"].split(",")
+        eventually("every broker knows the topic", lambda: all(map(knows, addresses)))
 
     def join(self):
         file = self.brokers.folder / "jobs.json"
@@ -228,6 +240,7 @@ class JobsOperator(Operator):
         self.jobs.admin.create_partitions([NewPartitions(JOBS, self.jobs.partitions)])[
             JOBS
         ].result()
+        self.jobs.await_brokers()
 
     def reopen(self):
         subject = self.jobs.erase()

@@ -12,21 +12,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** Three real Kafka brokers, each a process and a controller too. */
 final class Brokers implements AutoCloseable {
   static final int COUNT = 3;
+
+  private static final String MARK = "max.connections";
 
   final Admin admin;
   private final Path dir;
   private final int firstPort = PortLane.firstSpare();
   private final Process[] processes = new Process[COUNT];
   private final ExitGuard guard = new ExitGuard(this::killAll);
+  private int marks = 20_000;
 
   /** They start in the background. */
   Brokers(Path dir) throws IOException {
@@ -84,8 +92,40 @@ final class Brokers implements AutoCloseable {
         "log.segment.delete.delay.ms=0");
   }
 
+  /**
+   * Waits until every running broker serves, and knows of all that the controller has done so far.
+   * Each follows the controller's log at its own pace, and is listed for a while after its death.
+   * So this adds a harmless setting to that log, and asks each broker for it.
+   */
   void awaitReady() {
-    soon().ignoreExceptions().until(() -> admin.describeCluster().nodes().get().size() == COUNT);
+    String mark = Integer.toString(++marks);
+    var change = new AlterConfigOp(new ConfigEntry(MARK, mark), AlterConfigOp.OpType.SET);
+    var everyBroker =
+        Map.<ConfigResource, Collection<AlterConfigOp>>of(broker(""), List.of(change));
+    soon()
+        .ignoreExceptions()
+        .until(() -> admin.incrementalAlterConfigs(everyBroker).all().get() == null);
+    for (int id = 0; id < COUNT; id++) {
+      ConfigResource one = broker(Integer.toString(id));
+      if (processes[id].isAlive()) {
+        soon().ignoreExceptions().until(() -> markOf(one).equals(mark));
+      }
+    }
+  }
+
+  private String markOf(ConfigResource broker) throws Exception {
+    var options = new DescribeConfigsOptions().timeoutMs(5000);
+    return admin
+        .describeConfigs(List.of(broker), options)
+        .all()
+        .get()
+        .get(broker)
+        .get(MARK)
+        .value();
+  }
+
+  private static ConfigResource broker(String id) {
+    return new ConfigResource(ConfigResource.Type.BROKER, id);
   }
 
   void startAll() throws IOException {

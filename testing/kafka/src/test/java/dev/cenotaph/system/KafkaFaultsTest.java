@@ -7,7 +7,6 @@ import static dev.cenotaph.system.KafkaStage.job;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.Outcome;
 import java.util.List;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -56,7 +54,6 @@ class KafkaFaultsTest extends KafkaFixture {
     } finally {
       stage.brokers.stop(2);
       stage.brokers.start(2);
-      stage.brokers.awaitReady();
     }
   }
 
@@ -95,7 +92,6 @@ class KafkaFaultsTest extends KafkaFixture {
       assertThat(stage.raw("led")).isEmpty();
     } finally {
       stage.brokers.start(leader);
-      stage.brokers.awaitReady();
     }
   }
 
@@ -106,7 +102,7 @@ class KafkaFaultsTest extends KafkaFixture {
     stage.createTopic(new NewTopic("forked", Map.of(0, List.of(0, 1))).configs(settings), 1);
     stage.add(0, "forked", "fenced", GROUP, "slow");
     // So the hub never sees the commit lie past the end.
-    stage.command(0, "store", "pause", "forked");
+    stage.pause("forked");
     stage.send("forked", 1, "shared");
     stage.brokers.stop(1);
     stage.send("forked", 1, "lost-1", "lost-2");
@@ -115,6 +111,7 @@ class KafkaFaultsTest extends KafkaFixture {
     stage.brokers.start(1);
     soon().ignoreExceptions().until(() -> stage.leaderOf("forked") == 1);
     stage.brokers.start(0);
+    stage.brokers.awaitReady();
 
     stage.send("forked", 1, "new-1", "new-2", "new-3");
     stage.work("slow", "forked");
@@ -137,10 +134,8 @@ class KafkaFaultsTest extends KafkaFixture {
     }
     stage.add(0, "forced", "fenced", GROUP);
     stage.brokers.stop(1);
-    try (var producer = stage.producer(Map.of())) {
-      for (String topic : topics) {
-        producer.send(new ProducerRecord<>(topic, "lost")).get();
-      }
+    for (String topic : topics) {
+      stage.sendUngated(topic, null, "lost");
     }
     String erasure = cluster.erase("anyone");
     stage.awaitPending(erasure, "forced", "last_error", "not sent through the gate");
@@ -157,6 +152,7 @@ class KafkaFaultsTest extends KafkaFixture {
               });
     }
     stage.brokers.start(0);
+    stage.brokers.awaitReady();
     stage.add(0, "allowed", "fenced", GROUP);
     stage.add(0, "unseen", "fenced", GROUP);
 
@@ -165,10 +161,9 @@ class KafkaFaultsTest extends KafkaFixture {
       stage.commit(GROUP, topic, 1);
     }
     String later = cluster.erase("anyone-else");
-    assertThat(List.of(leftOnceJudged("allowed", later), leftOnceJudged("forced", later)))
-        .containsOnly(List.of("new-1", "new-2"));
-    List<String> unseen = leftOnceJudged("unseen", later);
-    KnownBug.expectedToFail("kafka-5", () -> assertThat(unseen).contains("new-1"));
+    for (String topic : topics) {
+      assertThat(leftOnceJudged(topic, later)).as(topic).containsExactly("new-1", "new-2");
+    }
 
     stage.work("allowed");
     soon().until(() -> stage.raw("allowed").isEmpty());
@@ -204,6 +199,7 @@ class KafkaFaultsTest extends KafkaFixture {
     stage.brokers.killAll();
     stage.brokers.putDisksBack();
     stage.brokers.startAll();
+    stage.brokers.awaitReady();
     soon().until(() -> cluster.erasure(id).at("/stores/back/lapses").asInt() > 0);
     stage.assertStaysPending(id, "back");
     assertThat(cluster.erasure(untouched).get("state").asText()).isEqualTo("complete");

@@ -7,6 +7,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +25,12 @@ abstract class KafkaFixture {
     dir = folder;
     stage = new KafkaStage(folder);
     cluster = stage.cluster;
+  }
+
+  /** The last test may have just started a broker. */
+  @BeforeEach
+  void awaitBrokers() {
+    stage.brokers.awaitReady();
   }
 
   @AfterEach

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,11 +28,10 @@ class KafkaLibrariesCheck extends KafkaFixture {
   void aBacklogIsHiddenAndALateJobNeverLands(String topic) throws Exception {
     String ann = "ann-" + topic;
     stage.join(topic, 1, GROUP);
+    changeLeaderUnderPython(topic);
     assertThat(linesOf(start(topic, "send", ann, "bo"))).containsExactly("sent", "sent");
-    try (var producer = stage.producer(Map.of())) {
-      producer.send(new ProducerRecord<>(topic, ann, "old")).get();
-      producer.send(new ProducerRecord<>(topic, "cy", "old")).get();
-    }
+    stage.sendUngated(topic, ann, "old");
+    stage.sendUngated(topic, "cy", "old");
     stage.send(topic, 1, ann, "di");
     Process stalled = start(topic, "stall", ann, "late");
     BufferedReader said = stalled.inputReader(UTF_8);
@@ -62,6 +60,7 @@ class KafkaLibrariesCheck extends KafkaFixture {
     String cy = "cy-" + topic;
     String di = "di-" + topic;
     stage.join(topic, 1, topic);
+    changeLeaderUnderPython(topic);
     Process stalled = start(topic, "transact", ann, "bo");
     assertThat(stalled.inputReader(UTF_8).readLine()).isEqualTo("judged");
     cluster.awaitComplete(cluster.erase(ann));
@@ -114,6 +113,13 @@ class KafkaLibrariesCheck extends KafkaFixture {
     assertThat(linesOf(start(topic, "work", "\"last\\")))
         .startsWith(back + " 3", "p0 1")
         .hasSize(10_102);
+  }
+
+  /** The hub then trims only by commits that name their epoch, which those of KafkaJS do not. */
+  private void changeLeaderUnderPython(String topic) throws Exception {
+    if (topic.startsWith("python")) {
+      stage.lead(topic, (stage.leaderOf(topic) + 1) % Brokers.COUNT);
+    }
   }
 
   /** A topic's name begins with its app's language. */

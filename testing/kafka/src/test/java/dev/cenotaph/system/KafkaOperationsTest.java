@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -94,6 +95,7 @@ class KafkaOperationsTest extends KafkaFixture {
   void aTopicIsFollowedWhenItIsWidenedAndWhenItIsMadeAgain() throws Exception {
     KafkaGate gate = stage.join("wide", 1, GROUP);
     stage.brokers.admin.createPartitions(Map.of("wide", NewPartitions.increaseTo(2))).all().get();
+    stage.brokers.awaitReady();
     try (var producer = stage.producer(Map.of())) {
       var record = new ProducerRecord<>("wide", 1, "cy", "cy");
       gate.send(producer, List.of(new KafkaGate.Outgoing<>("cy", 1, record))).await();
@@ -124,7 +126,7 @@ class KafkaOperationsTest extends KafkaFixture {
     stage.awaitClosed("shared", id);
     assertThat(stage.raw("shared")).containsExactly("ed");
 
-    stage.command(0, "store", "pause", "shared");
+    stage.pause("shared");
     var settings =
         Map.of(
             "client", Map.of("bootstrap.servers", stage.brokers.addresses()),
@@ -148,13 +150,40 @@ class KafkaOperationsTest extends KafkaFixture {
     assertThat(stage.raw("cut")).containsExactly("fay");
   }
 
+  /** A consumer that has outlived a restore of the brokers' disks commits such a one. */
+  @Test
+  void aCommitOfAnEpochThatThePartitionHasNotReachedTrimsNothing() throws Exception {
+    stage.join("future", 1, GROUP);
+    stage.send("future", 1, "jo", "kim");
+    stage.commit(GROUP, "future", new OffsetAndMetadata(1, Optional.of(99), ""));
+    stage.awaitPending(cluster.erase("whoever"), "future", "waiting_for", "was ahead of future-0");
+    assertThat(stage.raw("future")).containsExactly("jo", "kim");
+  }
+
+  @Test
+  void aCommitWithNoEpochTrimsUpToAChangeOfLeaderAndTheErasureNamesTheWayOn() throws Exception {
+    stage.join("rolled", 1, GROUP);
+    stage.send("rolled", 1, "lee");
+    stage.lead("rolled", (stage.leaderOf("rolled") + 1) % Brokers.COUNT);
+    stage.send("rolled", 1, "max", "ned");
+    String id = cluster.erase("ned");
+    stage.commit(GROUP, "rolled", 3);
+    stage.awaitPending(id, "rolled", "waiting_for", "kafka-delete-records.sh");
+    assertThat(stage.raw("rolled")).containsExactly("max", "ned");
+
+    stage.trim("rolled", 3);
+    cluster.awaitComplete(id);
+  }
+
   /** The group's consumers have been told that it is out of range, and have started again. */
   @Test
   void aCommitThatWasPastTheEndStillTrimsNothingOnceTheLogHasGrownPastIt() throws Exception {
     stage.join("regrown", 1, GROUP);
+    stage.send("regrown", 1, "gus");
     stage.commit(GROUP, "regrown", 2);
-    cluster.awaitComplete(cluster.erase("someone"));
-    stage.send("regrown", 1, "gus", "hal", "ida");
+    stage.awaitPending(
+        cluster.erase("someone"), "regrown", "waiting_for", "was ahead of regrown-0");
+    stage.send("regrown", 1, "hal", "ida");
     stage.awaitClosed("regrown", cluster.erase("someone-else"));
     assertThat(stage.raw("regrown")).containsExactly("gus", "hal", "ida");
 

@@ -17,6 +17,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -42,6 +44,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster with two hubs, and three brokers. Each store has one topic of its own name. */
 final class KafkaStage implements AutoCloseable {
@@ -99,6 +102,7 @@ final class KafkaStage implements AutoCloseable {
     soon()
         .ignoreExceptions()
         .until(() -> brokers.admin.createTopics(List.of(topic)).all().get() == null);
+    brokers.awaitReady();
     soon().ignoreExceptions().until(() -> offsets(name, OffsetSpec.latest()).size() == partitions);
   }
 
@@ -106,6 +110,7 @@ final class KafkaStage implements AutoCloseable {
     var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     brokers.admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    brokers.awaitReady();
   }
 
   /** Runs {@code store add}. The hub trims what the groups have committed. */
@@ -137,6 +142,15 @@ final class KafkaStage implements AutoCloseable {
     createTopic(name, partitions);
     add(0, name, "fenced", groups);
     return gate(name);
+  }
+
+  /** A hub hears of the pause with its next barrier, which a verdict needs. */
+  void pause(String store) throws IOException {
+    command(0, "store", "pause", store);
+    for (URI hub : hubs()) {
+      new HubGate(store, List.of(hub), cluster.tokens.writer())
+          .judge(List.of(new HubGate.Write("bystander", 1)), List.of());
+    }
   }
 
   void retire(String name) {
@@ -188,6 +202,14 @@ final class KafkaStage implements AutoCloseable {
     }
   }
 
+  /** Nothing would send it again, so its timestamp is one that no delay makes too old. */
+  void sendUngated(String topic, @Nullable String key, String value) throws Exception {
+    long later = Instant.now().plus(Duration.ofMinutes(10)).toEpochMilli();
+    try (var producer = producer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, null, later, key, value)).get();
+    }
+  }
+
   /** Every value that the topic holds, as a consumer with no gate sees it. */
   List<String> raw(String topic) throws Exception {
     Map<TopicPartition, Long> ends = offsets(topic, OffsetSpec.latest());
@@ -222,7 +244,11 @@ final class KafkaStage implements AutoCloseable {
 
   /** Sets a group's place in the topic's first partition, with no leader's epoch. */
   void commit(String group, String topic, long offset) {
-    var place = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    commit(group, topic, new OffsetAndMetadata(offset));
+  }
+
+  void commit(String group, String topic, OffsetAndMetadata offset) {
+    var place = Map.of(new TopicPartition(topic, 0), offset);
     soon()
         .ignoreExceptions()
         .until(() -> brokers.admin.alterConsumerGroupOffsets(group, place).all().get() == null);
@@ -248,6 +274,12 @@ final class KafkaStage implements AutoCloseable {
     return offsets;
   }
 
+  /** Deletes the start of the topic's first partition, as an operator would. */
+  void trim(String topic, long before) throws Exception {
+    var records = RecordsToDelete.beforeOffset(before);
+    brokers.admin.deleteRecords(Map.of(new TopicPartition(topic, 0), records)).all().get();
+  }
+
   /** Makes a broker the leader of the topic's first partition. */
   void lead(String topic, int broker) {
     TopicPartition first = new TopicPartition(topic, 0);
@@ -256,10 +288,12 @@ final class KafkaStage implements AutoCloseable {
         .ignoreExceptions()
         .until(
             () -> {
+              brokers.awaitReady();
               if (leaderOf(topic) != broker) {
                 var order = Optional.of(new NewPartitionReassignment(replicas));
                 brokers.admin.alterPartitionReassignments(Map.of(first, order)).all().get();
                 brokers.admin.electLeaders(ElectionType.PREFERRED, Set.of(first)).all().get();
+                brokers.awaitReady();
               }
               return leaderOf(topic) == broker;
             });

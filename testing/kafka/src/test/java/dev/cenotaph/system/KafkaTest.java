@@ -26,8 +26,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -99,9 +97,9 @@ class KafkaTest extends KafkaFixture {
     stage.send("busy", 1, "ed");
 
     // Her record has left, but the oldest cannot vouch that no other follows.
-    trim("busy", 2);
+    stage.trim("busy", 2);
     stage.assertStaysPending(id, "busy");
-    trim("busy", 3);
+    stage.trim("busy", 3);
     cluster.awaitComplete(id);
     assertThat(stage.raw("busy")).containsExactly("ed");
     assertThat(stage.command(3, "recheck", "di")).contains("cannot count one subject's rows");
@@ -147,9 +145,14 @@ class KafkaTest extends KafkaFixture {
     }
     assertThat(stage.raw("atomic")).containsExactly("ida");
 
-    // The commit's marker is all that stays of the partition.
+    // The commit's marker, which is written after the commit returns, is all that stays.
+    try (var reader = stage.consumer(Map.of("isolation.level", "read_committed"))) {
+      reader.assign(List.of(new TopicPartition("atomic", 0)));
+      soon().pollInSameThread().until(() -> !reader.poll(POLL).isEmpty());
+    }
     String id = cluster.erase("ida");
-    trim("atomic", stage.offsets("atomic", OffsetSpec.latest()).values().iterator().next() - 1);
+    stage.trim(
+        "atomic", stage.offsets("atomic", OffsetSpec.latest()).values().iterator().next() - 1);
     cluster.awaitComplete(id);
   }
 
@@ -218,10 +221,8 @@ class KafkaTest extends KafkaFixture {
   void aRecordWithNoHeaderIsNeitherShownNorDroppedAndHoldsErasuresBack() throws Exception {
     KafkaGate gate = stage.join("mixed", 1);
     stage.send("mixed", 1, "pat");
-    try (var producer = stage.producer(Map.of())) {
-      producer.send(new ProducerRecord<>("mixed", "quin", "quin")).get();
-      producer.send(new ProducerRecord<>("mixed", "pat", "pat again")).get();
-    }
+    stage.sendUngated("mixed", "quin", "quin");
+    stage.sendUngated("mixed", "pat", "pat again");
     String id = cluster.erase("quin");
     stage.awaitClosed("mixed", id);
     stage.send("mixed", 1, "rae");
@@ -239,7 +240,7 @@ class KafkaTest extends KafkaFixture {
           .map(job -> job.record().value())
           .containsExactly("pat again", "rae");
     }
-    trim("mixed", 3);
+    stage.trim("mixed", 3);
     cluster.awaitComplete(id);
   }
 
@@ -323,11 +324,6 @@ class KafkaTest extends KafkaFixture {
     soon().until(() -> cluster.look("/v1/subjects/tom").json().get("erased").asBoolean());
     assertThat(stage.work("held")).isEmpty();
     cluster.awaitComplete(cluster.erase("tom"));
-  }
-
-  private void trim(String topic, long before) throws Exception {
-    var records = RecordsToDelete.beforeOffset(before);
-    stage.brokers.admin.deleteRecords(Map.of(new TopicPartition(topic, 0), records)).all().get();
   }
 
   private String verified(String subject) throws Exception {

@@ -41,7 +41,6 @@ final class Cleaner {
   private final KafkaSettings settings;
   private final Job job;
   private final Prober prober;
-  private final Cuts cuts;
   private final Admin admin;
   private final Consumer<ByteBuffer, ByteBuffer> headers;
   private final Edges edges;
@@ -58,18 +57,17 @@ final class Cleaner {
       KafkaSettings settings,
       Job job,
       Prober prober,
-      Cuts cuts,
+      Trimmer trimmer,
       Admin admin,
       Consumer<ByteBuffer, ByteBuffer> headers,
       Edges edges) {
     this.settings = settings;
     this.job = job;
     this.prober = prober;
-    this.cuts = cuts;
+    this.trimmer = trimmer;
     this.admin = admin;
     this.headers = headers;
     this.edges = edges;
-    trimmer = new Trimmer(settings, admin, cuts);
   }
 
   void run() throws StoreFailure, InterruptedException {
@@ -96,7 +94,6 @@ final class Cleaner {
     if (!readThrough(ends)) {
       return;
     }
-    ends.forEach((partition, end) -> cuts.compare(partition, logOf(partition), end));
     if (closed.isPresent()) {
       lookAtOldest(closed.get());
       lookAtEmpty(closed.get(), ends);
@@ -228,7 +225,7 @@ final class Cleaner {
     all.addAll(faults.values());
     if (topics.faults().isEmpty()) {
       prober
-          .trouble()
+          .troubleWith(topics)
           .ifPresent(why -> all.add(new Fault("(" + why + ")", "The hub keeps trying.", false)));
     }
     FencePoint clean =
@@ -283,7 +280,7 @@ final class Cleaner {
     roundsSeen = rounds;
     trimmedAt = System.nanoTime();
     try {
-      trimmer.trim(topics, logs, Maps.toMap(logs.keySet(), headers::position));
+      trimmer.trim(admin, logs, Maps.toMap(logs.keySet(), headers::position));
       cannotTrim = "";
     } catch (StoreFailure e) {
       cannotTrim = ", but " + e.getMessage();

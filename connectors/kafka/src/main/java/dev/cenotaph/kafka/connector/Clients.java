@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
@@ -100,9 +102,15 @@ record Clients(Map<String, String> given) {
   static Map<TopicPartition, Long> offsets(
       Admin admin, Set<TopicPartition> partitions, OffsetSpec which)
       throws StoreFailure, InterruptedException {
-    var listed = admin.listOffsets(Maps.asMap(partitions, partition -> which)).all();
     return Map.copyOf(
-        Maps.transformValues(await(listed, "list the topics' offsets"), info -> info.offset()));
+        Maps.transformValues(places(admin, partitions, which), ListOffsetsResultInfo::offset));
+  }
+
+  static Map<TopicPartition, ListOffsetsResultInfo> places(
+      Admin admin, Set<TopicPartition> partitions, OffsetSpec which)
+      throws StoreFailure, InterruptedException {
+    var listed = admin.listOffsets(Maps.asMap(partitions, partition -> which)).all();
+    return await(listed, "list the topics' offsets");
   }
 
   static <T> T await(Future<T> answer, String doing) throws StoreFailure, InterruptedException {
@@ -113,7 +121,10 @@ record Clients(Map<String, String> given) {
     }
   }
 
-  /** Only the broker's own refusals are quoted. Any other message could hold a secret. */
+  /**
+   * Only the broker's own refusals are quoted. Any other message could hold a secret. A refusal
+   * that passes by itself, as during a change of leader, counts as no answer.
+   */
   static StoreFailure failure(String doing, Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof TimeoutException) {
@@ -122,7 +133,9 @@ record Clients(Map<String, String> given) {
         // Its parser quotes words, which may be parts of a password.
         return new StoreFailure("the store's sasl.jaas.config is missing or malformed");
       } else if (cause instanceof ApiException) {
-        return new StoreFailure("the hub cannot " + doing + ": " + cause.getMessage());
+        return new StoreFailure(
+            "the hub cannot " + doing + ": " + cause.getMessage(),
+            /* timedOut= */ cause instanceof RetriableException);
       }
     }
     LOG.warn("Cannot {}: {}", doing, Throwables.getRootCause(failure).toString());

@@ -2,6 +2,7 @@ package dev.cenotaph.kafka.connector;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.hub.connector.BackgroundStore;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.hub.connector.Job;
@@ -18,6 +19,9 @@ import org.apache.kafka.common.KafkaException;
 final class KafkaStore implements BackgroundStore {
   static final Duration LOOK = Duration.ofSeconds(1);
 
+  private static final Duration CHECKS_BEGIN_WITHIN = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(250);
+
   private static final String PROVED =
       "The topics' oldest records were all sent after a hub had seen each partition's leader refuse"
           + " every stamp from before the erasure, and the hub read the header of every record that"
@@ -29,19 +33,36 @@ final class KafkaStore implements BackgroundStore {
   private final StoreLevel level;
   private final Clients clients;
   private final Prober prober;
-  private final Cuts cuts = new Cuts();
+  private final Trimmer trimmer;
 
   KafkaStore(KafkaSettings settings, StoreLevel level) {
     this.settings = settings;
     this.level = level;
     clients = new Clients(settings.client());
+    trimmer = new Trimmer(settings);
     prober =
         new Prober(
             (topics, stamps) -> Probe.refusals(clients, topics.partitions().keySet(), stamps));
   }
 
+  /** A probe is sent only once, and a topic that has just been made may have no leader yet. */
   @Override
   public void check() throws StoreFailure {
+    long began = System.nanoTime();
+    while (true) {
+      try {
+        checkOnce();
+        return;
+      } catch (StoreFailure e) {
+        if (!e.timedOut() || System.nanoTime() - began > CHECKS_BEGIN_WITHIN.toNanos()) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(BETWEEN_CHECKS);
+      }
+    }
+  }
+
+  private void checkOnce() throws StoreFailure {
     try (Admin admin = clients.admin()) {
       Topics topics = Topics.describe(admin, settings.topics());
       if (!topics.faults().isEmpty()) {
@@ -94,7 +115,7 @@ final class KafkaStore implements BackgroundStore {
     try (Admin admin = clients.admin();
         var headers = clients.reader(Cleaner.BYTES_PER_FETCH);
         var edges = clients.reader(Edges.BYTES_PER_FETCH)) {
-      new Cleaner(settings, job, prober, cuts, admin, headers, new Edges(edges)).run();
+      new Cleaner(settings, job, prober, trimmer, admin, headers, new Edges(edges)).run();
     } catch (KafkaException e) {
       throw Clients.failure("read the topics", e);
     }

@@ -33,6 +33,14 @@ final class PartitionLog {
   /** The first offset that was read of each leader's epoch. */
   private final NavigableMap<Integer, Long> epochs = new TreeMap<>();
 
+  /** A consumer that names no epoch may have skipped the records from the one up to the other. */
+  private long skippedFrom = NONE;
+
+  private long skippedBefore = NONE;
+
+  /** Whether a leader's first record has been read since {@link #consumersAreAt}. */
+  private boolean newLeader;
+
   /** No record from here on may be dead by these. */
   private Fences strictest;
 
@@ -62,6 +70,9 @@ final class PartitionLog {
     if (epoch != lastEpoch) {
       lastEpoch = epoch;
       epochs.putIfAbsent(epoch, offset);
+      if (epoch > 0) {
+        mayHaveBeenCutAt(offset);
+      }
     }
     if (label == null) {
       if (record.headers().lastHeader(Label.PROBE_HEADER) == null) {
@@ -83,6 +94,23 @@ final class PartitionLog {
     }
   }
 
+  /** Nothing tells whether a leader other than the first began with all of the log. */
+  private void mayHaveBeenCutAt(long offset) {
+    if (skippedBefore <= first) {
+      skippedFrom = offset;
+    }
+    skippedBefore = Math.max(skippedBefore, offset + 1);
+    newLeader = true;
+  }
+
+  /** Those that name no epoch had come no further than this when the last leader began. */
+  void consumersAreAt(long offset) {
+    if (newLeader) {
+      skippedBefore = Math.max(skippedBefore, offset);
+      newLeader = false;
+    }
+  }
+
   private void expectNoneDeadBy(Fences fences) {
     if (fences.point().position() > strictest.point().position()) {
       strictest = fences;
@@ -91,21 +119,15 @@ final class PartitionLog {
 
   /**
    * A commit names the epoch of the last record that its consumer read. If a later leader's records
-   * begin before its offset, the log was cut short there, and the consumer will go back for them.
+   * begin before its offset, the log was cut short there, and the consumer will go back for them. A
+   * consumer that names none does not go back, so its commit stops at what it may have skipped.
    */
   long reachOf(OffsetAndMetadata commit) {
-    return commit
-        .leaderEpoch()
-        .map(epochs::higherEntry)
-        .map(later -> Math.min(later.getValue(), commit.offset()))
-        .orElse(commit.offset());
-  }
-
-  /** What a consumer would commit that had read as far as the hub. */
-  Optional<OffsetAndMetadata> afterLastRecord() {
-    return lastRecord == NONE
-        ? Optional.empty()
-        : Optional.of(new OffsetAndMetadata(lastRecord + 1, Optional.of(lastEpoch), ""));
+    if (commit.leaderEpoch().isEmpty()) {
+      return skippedBefore > first ? Math.min(skippedFrom, commit.offset()) : commit.offset();
+    }
+    Map.Entry<Integer, Long> later = epochs.higherEntry(commit.leaderEpoch().get());
+    return later == null ? commit.offset() : Math.min(later.getValue(), commit.offset());
   }
 
   long first() {

@@ -68,7 +68,7 @@ final class Probe {
     for (Future<RecordMetadata> record : batch) {
       try {
         if (!record.isDone()) {
-          throw new StoreFailure("the leader of " + partition + " did not answer a probe", true);
+          throw unanswered(partition);
         }
         Futures.getDone(record);
         throw new StoreFailure(
@@ -78,12 +78,19 @@ final class Probe {
             e.getCause() instanceof InvalidTimestampException
                 || e.getCause() instanceof InvalidRecordException;
         if (refused.isEmpty() && !atFault) {
-          throw Clients.failure("try the time limit of " + partition, e);
+          // Kafka's client has no class for a record that it still held when it was closed.
+          throw String.valueOf(e.getMessage()).contains("closed forcefully")
+              ? unanswered(partition)
+              : Clients.failure("try the time limit of " + partition, e);
         }
         refused.add(atFault);
       }
     }
     return refused.subList(1, refused.size());
+  }
+
+  private static StoreFailure unanswered(TopicPartition partition) {
+    return new StoreFailure("the leader of " + partition + " did not answer a probe", true);
   }
 
   private static ProducerRecord<byte[], byte[]> record(TopicPartition partition, long stamp) {

@@ -37,13 +37,15 @@ final class Prober {
 
   private record Closed(Topics topics, FencePoint point) {}
 
+  private record Trouble(Topics topics, String why) {}
+
   private final Leaders leaders;
 
   /** Oldest first. One that is closed stays until a later one is, to be tried on new leaders. */
   private final List<Candidate> candidates = new ArrayList<>();
 
   private volatile @Nullable Closed closed;
-  private volatile @Nullable String trouble;
+  private volatile @Nullable Trouble trouble;
   private @Nullable Topics probed;
   private long probedAtMs;
   private int failures;
@@ -61,9 +63,9 @@ final class Prober {
     return Optional.ofNullable(closed).filter(one -> one.topics.equals(topics)).map(Closed::point);
   }
 
-  /** Why several probes in a row have failed. */
-  Optional<String> trouble() {
-    return Optional.ofNullable(trouble);
+  /** Why several probes in a row have failed on exactly these topics, leaders and limits. */
+  Optional<String> troubleWith(Topics topics) {
+    return Optional.ofNullable(trouble).filter(one -> one.topics.equals(topics)).map(Trouble::why);
   }
 
   /**
@@ -91,6 +93,7 @@ final class Prober {
     boolean news = !due.isEmpty() && !closed().equals(Optional.of(due.get(due.size() - 1).point));
     boolean rested = Math.abs(now.nowMs() - probedAtMs) >= spacingMs;
     if (!topics.equals(probed) || ((news || failures > 0) && rested)) {
+      failures = topics.equals(probed) ? failures : 0;
       probed = topics;
       probedAtMs = now.nowMs();
       try {
@@ -98,7 +101,7 @@ final class Prober {
         failures = 0;
         trouble = null;
       } catch (StoreFailure e) {
-        trouble = ++failures >= FAILURES_FOR_A_FAULT ? e.toString() : null;
+        trouble = ++failures >= FAILURES_FOR_A_FAULT ? new Trouble(topics, e.toString()) : null;
       }
     }
   }

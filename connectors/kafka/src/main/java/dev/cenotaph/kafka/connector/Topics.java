@@ -36,9 +36,8 @@ record Topics(Map<TopicPartition, Partition> partitions, List<Fault> faults) {
 
   /**
    * @param leader a broker's id, or -1 if there is none
-   * @param mayBeCut whether Kafka may by itself elect a leader that lacks the log's end
    */
-  record Partition(Uuid topicId, int leader, long limitMs, boolean mayBeCut) {}
+  record Partition(Uuid topicId, int leader, long limitMs) {}
 
   static Topics describe(Admin admin, List<String> names)
       throws StoreFailure, InterruptedException {
@@ -55,11 +54,7 @@ record Topics(Map<TopicPartition, Partition> partitions, List<Fault> faults) {
           Node leader = info.leader();
           partitions.put(
               new TopicPartition(name, info.partition()),
-              new Partition(
-                  topic.topicId(),
-                  leader == null ? -1 : leader.id(),
-                  limitOf(config),
-                  value(config, "unclean.leader.election.enable").equals("true")));
+              new Partition(topic.topicId(), leader == null ? -1 : leader.id(), limitOf(config)));
         }
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {

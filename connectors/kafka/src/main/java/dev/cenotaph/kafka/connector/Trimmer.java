@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,23 +18,18 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Deletes the records that all of a topic's named consumer groups have committed. A log that loses
  * its end gives those offsets to other records, so a commit counts only as far as it is known to be
- * of the present log. One that names no leader epoch, as those of KafkaJS, counts only where the
- * log is not thought to have been cut.
+ * of the present log. It outlasts a {@link Cleaner}, which any silence of Kafka ends.
  */
 final class Trimmer {
   private record Reader(String group, TopicPartition partition) {}
 
   private final KafkaSettings settings;
-  private final Admin admin;
-  private final Cuts cuts;
 
-  /** Commits that were seen past the end of their log. Each counts as none until it is replaced. */
-  private Map<Reader, OffsetAndMetadata> stray = Map.of();
+  /** Commits that were seen ahead of their log. Each counts as none until it is replaced. */
+  private volatile Map<Reader, OffsetAndMetadata> stray = Map.of();
 
-  Trimmer(KafkaSettings settings, Admin admin, Cuts cuts) {
-    this.cuts = cuts;
+  Trimmer(KafkaSettings settings) {
     this.settings = settings;
-    this.admin = admin;
   }
 
   /**
@@ -41,29 +37,29 @@ final class Trimmer {
    *
    * @throws StoreFailure also if it could not go by a commit, once it has trimmed by the others
    */
-  void trim(Topics topics, Map<TopicPartition, PartitionLog> logs, Map<TopicPartition, Long> read)
+  void trim(Admin admin, Map<TopicPartition, PartitionLog> logs, Map<TopicPartition, Long> read)
       throws StoreFailure, InterruptedException {
-    Map<Reader, OffsetAndMetadata> commits = commits(logs.keySet());
+    Map<Reader, OffsetAndMetadata> commits = commits(admin, logs.keySet());
     if (commits.isEmpty()) {
       return;
     }
-    Map<TopicPartition, Long> ends = Clients.offsets(admin, logs.keySet(), OffsetSpec.latest());
-    stray =
+    var ends = Clients.places(admin, logs.keySet(), OffsetSpec.latest());
+    Map<Reader, OffsetAndMetadata> ahead =
         Map.copyOf(
             Maps.filterEntries(
                 commits,
                 commit ->
                     commit.getValue().equals(stray.get(commit.getKey()))
-                        || commit.getValue().offset()
-                            > ends.getOrDefault(commit.getKey().partition, 0L)));
-    commits.keySet().removeAll(stray.keySet());
-    List<Reader> unproven =
-        commits.entrySet().stream()
-            .filter(
-                commit -> isUnproven(commit.getKey().partition, commit.getValue(), topics, logs))
-            .map(Map.Entry::getKey)
-            .toList();
-    unproven.forEach(commits::remove);
+                        || isAhead(
+                            commit.getValue(),
+                            requireNonNull(ends.get(commit.getKey().partition)))));
+    stray = ahead;
+    Map<TopicPartition, Long> furthest = new HashMap<>();
+    Maps.filterValues(commits, commit -> commit.leaderEpoch().isEmpty())
+        .forEach((reader, commit) -> furthest.merge(reader.partition, commit.offset(), Math::max));
+    furthest.forEach(
+        (partition, offset) -> requireNonNull(logs.get(partition)).consumersAreAt(offset));
+    commits.keySet().removeAll(ahead.keySet());
     Map<TopicPartition, RecordsToDelete> done = new HashMap<>();
     logs.forEach(
         (partition, log) -> {
@@ -81,26 +77,33 @@ final class Trimmer {
     if (!done.isEmpty()) {
       Clients.await(admin.deleteRecords(done).all(), "trim the topics");
     }
-    if (!unproven.isEmpty()) {
+    if (!ahead.isEmpty()) {
+      Reader reader = ahead.keySet().iterator().next();
       throw new StoreFailure(
-          "the group %s commits no leader epoch, and %s allows unclean elections or has lost its end. Its records leave by retention, or by kafka-delete-records.sh"
-              .formatted(unproven.get(0).group, unproven.get(0).partition));
+          "the commit of the group %s was ahead of %s. Trimming goes on after its next commit, or a reset of its offsets"
+              .formatted(reader.group, reader.partition));
+    }
+    for (var commit : commits.entrySet()) {
+      if (isHeldBack(commit.getValue(), requireNonNull(logs.get(commit.getKey().partition)))) {
+        throw new StoreFailure(
+            "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed, and trimming goes on"
+                .formatted(commit.getKey().group, commit.getKey().partition));
+      }
     }
   }
 
-  private boolean isUnproven(
-      TopicPartition partition,
-      OffsetAndMetadata commit,
-      Topics topics,
-      Map<TopicPartition, PartitionLog> logs) {
-    PartitionLog log = requireNonNull(logs.get(partition));
-    return commit.leaderEpoch().isEmpty()
-        && commit.offset() > log.first()
-        && (requireNonNull(topics.partitions().get(partition)).mayBeCut()
-            || cuts.reusesOffsets(partition, log));
+  /** Restored disks also take the epoch back. The end's epoch is that of the present leader. */
+  private static boolean isAhead(OffsetAndMetadata commit, ListOffsetsResultInfo end) {
+    return commit.offset() > end.offset()
+        || commit.leaderEpoch().orElse(0) > end.leaderEpoch().orElse(0);
   }
 
-  private Map<Reader, OffsetAndMetadata> commits(Set<TopicPartition> partitions)
+  private static boolean isHeldBack(OffsetAndMetadata commit, PartitionLog log) {
+    return commit.leaderEpoch().isEmpty()
+        && commit.offset() > Math.max(log.first(), log.reachOf(commit));
+  }
+
+  private Map<Reader, OffsetAndMetadata> commits(Admin admin, Set<TopicPartition> partitions)
       throws StoreFailure, InterruptedException {
     Map<Reader, OffsetAndMetadata> commits = new HashMap<>();
     for (String group :

@@ -26,9 +26,8 @@ class ProberTest {
   private static Topics ledBy(int first, int second) {
     return new Topics(
         Map.of(
-            new TopicPartition("jobs", 0), new Topics.Partition(Uuid.ONE_UUID, first, LIMIT, false),
-            new TopicPartition("jobs", 1),
-                new Topics.Partition(Uuid.ONE_UUID, second, LIMIT, false)),
+            new TopicPartition("jobs", 0), new Topics.Partition(Uuid.ONE_UUID, first, LIMIT),
+            new TopicPartition("jobs", 1), new Topics.Partition(Uuid.ONE_UUID, second, LIMIT)),
         List.of());
   }
 
@@ -81,13 +80,29 @@ class ProberTest {
     assertThat(closedAfter(0.1, 0)).isOne();
   }
 
+  /** A fault beside a found record takes every confirmation back, so none may outlast its cause. */
+  @Test
+  void troubleWithOneLeaderIsNotHeldAgainstTheNext() {
+    aheadMs[1] = -120 * MINUTE;
+    closedAfter(20, 0);
+    assertThat(prober.troubleWith(topics)).isPresent();
+    topics = ledBy(0, 2);
+    assertThat(prober.troubleWith(topics)).isEmpty();
+    aheadMs[2] = -120 * MINUTE;
+    closedAfter(0.1, 0);
+    assertThat(prober.troubleWith(topics)).isEmpty();
+    closedAfter(2, 0);
+    assertThat(prober.troubleWith(topics)).isPresent();
+  }
+
   @Test
   void aStampThatIsRefusedForBeingTooNewClosesNothing() {
     aheadMs[1] = -120 * MINUTE;
     assertThat(closedAfter(20, 0)).isZero();
-    assertThat(prober.trouble().orElseThrow()).contains("jobs-1 refuses the gate's present stamp");
+    assertThat(prober.troubleWith(topics).orElseThrow())
+        .contains("jobs-1 refuses the gate's present stamp");
     aheadMs[1] = 0;
     assertThat(closedAfter(1, 0)).isOne();
-    assertThat(prober.trouble()).isEmpty();
+    assertThat(prober.troubleWith(topics)).isEmpty();
   }
 }
