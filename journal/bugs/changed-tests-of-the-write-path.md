@@ -65,4 +65,4 @@ These follow a changed design, and are exact about it:
 
 These are as strict or stricter: `HostTest`, `ReseedTest`, `PutBackCopiesTest`, `BorrowedValuesTest`, `CongestionTest`, `SlowTransferTest`, `SweeperTest` and `StoreReportsTest`.
 `gathered-frames-never-leave` has the same fault and a test on a manual clock, and its former test stays.
-In `KafkaFaultsTest.aCommitFromBefore…` the second group now commits with an epoch, and `norDoesOneThatNamesNoEpoch` has the commit without one, of which one case is the open bug `kafka-5`.
+In `KafkaFaultsTest.aCommitFromBefore…` the second group now commits with an epoch, and `norDoesOneThatNamesNoEpoch` has the commit without one, of which one case was then the open bug `kafka-5`.

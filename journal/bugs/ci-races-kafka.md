@@ -1,0 +1,26 @@
+# Races in the Kafka stages
+
+All of these were found by reading, or in the logs of runs that passed. The counts are at the end.
+
+## In the product
+
+- **`store add` gave Kafka one try of two seconds.** A probe's producer may not retry, so a leader that was cold, held up or just appointed refused the join. The check now begins again for five seconds while Kafka is silent or calls its refusal passing.
+- **A probe's trouble outlasted its cause.** The first report after an outage still had the fault of the probes that had failed meanwhile, as a hub's log showed. A fault beside a found record takes every confirmation back, which `restoredDisksMakeTheErasureLapse…` forbids. The trouble now holds only for the leaders that it was seen with (`ProberTest.troubleWithOneLeaderIsNotHeldAgainstTheNext`).
+- **A silence of four seconds made the hub forget a commit that it had seen past the end**, and then trim by it. See [kafka-5](kafka-5-trimmed-by-a-commit-with-no-epoch.md).
+
+## In the tests
+
+| What a test assumed | What it does now |
+|---|---|
+| Every broker knows of a topic, setting, partition or leader once the controller has answered. | `Brokers.awaitReady` adds a setting to the controller's log and asks each broker for it. `topics.py` asks each broker for the topic. |
+| A broker is up when it is listed, or when the last test has started it. A dead one is listed for nine seconds, and a topic that is made meanwhile gets another leader and fewer replicas in sync. | Every test begins with `awaitReady`. |
+| A hub knows of a pause when `store pause` returns. | It asks each hub for a verdict, whose barrier brings the order. |
+| A transaction's marker is in the log when its commit returns. | It waits until a reader of committed records sees the job. |
+| A record with no gate lands within the topic's five seconds, even while a new controller is elected. | Such a record has a later timestamp. |
+| The hub has seen a commit past the end by the time that an erasure completes. | It waits until the erasure says so. |
+
+The Python library's tests now run under a second leader, where the hub trims only by commits that name their epoch.
+
+## What is left
+
+A gated transaction, and the order of a send of over 10,000 records, still need the producer not to stall for the topic's five seconds. The TypeScript tests need their partition to keep its first leader, which it loses only if that broker is silent for nine seconds.
