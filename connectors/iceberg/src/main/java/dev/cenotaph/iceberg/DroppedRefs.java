@@ -30,11 +30,9 @@ final class DroppedRefs {
     if (isDone(table) || !Tidy.isScheduled(table)) {
       return;
     }
-    for (TableMetadata state = table.current(); !state.previousFiles().isEmpty(); ) {
-      var previous = state.previousFiles();
-      String file = table.io().spelling(previous.get(previous.size() - 1).file());
-      Optional<TableMetadata> before =
-          table.io().owns(file) ? OtherStates.read(table.io(), file) : Optional.empty();
+    TableMetadata state = table.current();
+    for (String file : MetadataFiles.before(state, table.io())) {
+      Optional<TableMetadata> before = MetadataFiles.read(table.io(), file);
       if (before.isEmpty()) {
         return;
       }

@@ -1,5 +1,7 @@
 package dev.cenotaph.iceberg;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import dev.cenotaph.iceberg.files.Storage;
 import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
@@ -141,7 +143,19 @@ final class SealedTable implements TableOperations {
     List<UpdateRequirement> required =
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, next.changes()));
     required.add(unmoved(base, Seal.BRANCH));
-    adopt(catalog.commit(name, required, next.changes()));
+    adopt(send(required, next.changes()));
+  }
+
+  private TableMetadata send(List<UpdateRequirement> required, List<MetadataUpdate> updates) {
+    try {
+      return catalog.commit(name, required, updates);
+    } catch (CommitFailedException refused) {
+      Streams.findLast(Streams.stream(Iterables.filter(updates, MetadataUpdate.AddSnapshot.class)))
+          .map(MetadataUpdate.AddSnapshot::snapshot)
+          .filter(last -> last.manifestListLocation().startsWith(ownFolder()))
+          .ifPresent(last -> OtherStates.noteRefusal(last, catalog.load(name), files));
+      throw refused;
+    }
   }
 
   private static UpdateRequirement unmoved(TableMetadata base, String ref) {
@@ -163,15 +177,16 @@ final class SealedTable implements TableOperations {
    */
   SealedTable move(Seal next, Function<TableMetadata, Set<Long>> expiring)
       throws IOException, InterruptedException {
-    String emptyList = newFile("avro");
-    Avro.write(files.newOutputFile(emptyList))
-        .schema(ManifestFile.schema())
-        .named("manifest_file")
-        .meta("format-version", "2")
-        .build()
-        .close();
     long id = newSnapshotId();
     for (int attempt = 1; ; attempt++) {
+      // Each attempt has its own list, by which a refusal is noted.
+      String emptyList = newFile("avro");
+      Avro.write(files.newOutputFile(emptyList))
+          .schema(ManifestFile.schema())
+          .named("manifest_file")
+          .meta("format-version", "2")
+          .build()
+          .close();
       Snapshot nothing = table().newFastAppend().apply();
       TableMetadata base = current;
       Set<Long> removed = new HashSet<>(expiring.apply(base));
@@ -202,8 +217,7 @@ final class SealedTable implements TableOperations {
               .build()
               .changes();
       try {
-        SealedTable moved =
-            new SealedTable(catalog, storage, name, names, catalog.commit(name, required, updates));
+        SealedTable moved = new SealedTable(catalog, storage, name, names, send(required, updates));
         if (moved.identity.seal == identity.seal) {
           throw new Uncovered("its catalog keeps no branches");
         }

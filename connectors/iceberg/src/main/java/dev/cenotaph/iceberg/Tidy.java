@@ -26,7 +26,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 final class Tidy {
   private static final String SCHEDULE = "expired.avro";
   private static final Pattern OWN =
-      Pattern.compile("[0-9]+-[-0-9a-z]+\\.(parquet|avro|expired\\.avro)");
+      Pattern.compile("[0-9]+-[-0-9a-z]+\\.(parquet|avro|expired\\.avro|avro\\.refused\\.avro)");
 
   /** Nothing was deleted. The message says who needs the files, and the way on. */
   static final class Needed extends RuntimeException {
@@ -59,29 +59,31 @@ final class Tidy {
 
   static void run(SealedTable table, Tables lake, Shift shift)
       throws IOException, InterruptedException {
-    List<String> schedules = new ArrayList<>();
+    // These go last, so that a crash leaves no file that has lost its note.
+    List<String> notes = new ArrayList<>();
     Set<String> going = new HashSet<>();
     for (String path : table.io().list(table.ownFolder())) {
       if (OWN.matcher(TableFiles.nameOf(path)).matches()
           && !SealedTable.isUnderSealOf(table.current(), path)) {
         if (path.endsWith(SCHEDULE)) {
-          schedules.add(path);
+          notes.add(path);
           going.addAll(read(table, path));
+        } else if (path.endsWith(OtherStates.REFUSED)) {
+          notes.add(path);
         } else {
           going.add(path);
         }
       }
     }
     Listing listing = Listing.of(table, shift.workers());
-    Set<String> kept = listing.reachedFrom(listing.snapshots);
-    going.removeAll(kept);
+    going.removeAll(listing.reachedFrom(listing.snapshots));
     if (!going.isEmpty()) {
-      OtherStates.requireNoneNeeds(going, kept, table, shift.workers());
+      OtherStates.requireNoneNeeds(going, table, shift.workers());
       lake.requireNoneImported(going, table, shift.workers());
     }
     shift.requireLeave();
     table.io().delete(going);
-    table.io().delete(schedules);
+    table.io().delete(notes);
   }
 
   /** One that is cut short was never followed by its commit. One that has gone is done. */

@@ -23,6 +23,14 @@ class EnginesCheck {
     Path log = folder.resolve("engines.log");
     try (TestLake lake = new TestLake(folder)) {
       lake.covered.put("db.pay", TestLake.COLUMNS);
+      // Writers still lose to each other, but before the catalog has written a file for them. Such
+      // a file holds a deletion up until its writer has cleaned up, which OtherStatesTest covers.
+      lake.catalog.meddler =
+          (commit, handler) -> {
+            synchronized (lake.catalog) {
+              return handler.call();
+            }
+          };
       Process engines =
           new ProcessBuilder(
                   tools + "/bin/python",

@@ -1,30 +1,32 @@
 package dev.cenotaph.iceberg;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.hub.connector.Job;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Metadata files that plain use leaves hold nothing up, and those that a restore leaves do. */
+/** A state beside the present line keeps its files, unless its writer or its owners disown it. */
 class OtherStatesTest {
   private static final Pattern TIME =
       Pattern.compile("(?<=(?:last-updated|timestamp)-ms\":)[0-9]+");
@@ -75,42 +77,104 @@ class OtherStatesTest {
     assertThat(pay.filesWith("ann")).isEmpty();
   }
 
-  @Test
-  void failedCommitsThatLeftNoRowsHoldNothingUp() throws Exception {
-    loses(() -> Twins.appending(pay.table(), pay.rows("ed")).commit());
-    loses(() -> pay.table().updateProperties().set("comment", "Payments").commit());
-    pass(Duration.ZERO);
+  private void assertARoundAsksAndThenCleans() throws Exception {
+    Job.Report report = lake.hub().round();
 
+    assertThat(report.faults()).singleElement().asString().contains("other state");
+    assertThat(report.clean()).isEqualTo(FencePoint.START);
+    assertThat(pay.filesWith("ann")).isNotEmpty();
+    pay.giveUpAsAdvised(report);
     assertARoundCleans();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aFailedAppendThatLeftItsFilesIsGivenUpAfterAnHour(boolean logIsCut) throws Exception {
+  void aFailedCommitWhoseWriterDeletedItsFilesHoldsNothingUp(boolean logIsCut) throws Exception {
     if (logIsCut) {
       keepTwoMetadataFiles();
     }
-    loseAnAppendAndLeaveItsFiles();
-    pass(Duration.ofMinutes(61));
+    loses(() -> Twins.appending(pay.table(), pay.rows("ed")).commit());
 
     assertARoundCleans();
   }
 
-  /** Until then it may be the only commit that a quick restore has undone. */
-  @Test
-  void aFailedAppendThatLeftItsFilesIsKeptAtFirst() throws Exception {
-    loseAnAppendAndLeaveItsFiles();
-    pass(Duration.ofMinutes(1));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void neitherDoesAnyOfAHubsOwn(int losing) throws Exception {
+    keepTwoMetadataFiles();
+    AtomicInteger commits = new AtomicInteger();
+    lake.catalog.meddler =
+        (commit, handler) -> {
+          if (commit && commits.incrementAndGet() == losing) {
+            lake.catalog.beforeSwap.set(() -> pay.append("fay"));
+          }
+          return handler.call();
+        };
+
+    assertARoundCleans();
+
+    assertThat(pay.subjects()).contains("fay");
+    assertThat(pay.files()).noneMatch(file -> file.endsWith(OtherStates.REFUSED));
+    lake.fence("bo");
+    assertARoundCleans();
+  }
+
+  /** Each leaves the very files of a commit that a restore undid. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void anyOtherFailedCommitIsAskedAbout(boolean hasRows, boolean logIsCut) throws Exception {
+    if (logIsCut) {
+      keepTwoMetadataFiles();
+    }
+    if (hasRows) {
+      loseAnAppendAndLeaveItsFiles();
+    } else {
+      loses(() -> pay.table().updateProperties().set("comment", "Payments").commit());
+    }
+
+    assertARoundAsksAndThenCleans();
+  }
+
+  /** The restored line goes on at once, and its round comes much later. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, true, false",
+    "1, false, false",
+    "1, true, true",
+    "1, false, true",
+    "3, false, true"
+  })
+  void commitsThatARestoreUndidAreKeptForGood(int commits, boolean hasRows, boolean logIsCut)
+      throws Exception {
+    if (logIsCut) {
+      keepTwoMetadataFiles();
+    }
+    var older = Map.copyOf(lake.catalog.pointers);
+    Path backup = Path.of(URI.create(older.get(TableIdentifier.parse(pay.name))));
+    byte[] restored = Files.readAllBytes(backup);
+    for (int i = 0; i < commits; i++) {
+      if (hasRows) {
+        pay.append("ed");
+      } else {
+        pay.table().updateProperties().set("comment", "Payments " + i).commit();
+      }
+    }
+    var newer = Map.copyOf(lake.catalog.pointers);
+    Files.write(backup, restored);
+    lake.catalog.pointers.putAll(older);
+    pay.append("fay");
+    pass(Duration.ofDays(9));
 
     Job.Report report = lake.hub().round();
 
-    assertThat(report.faults()).singleElement().asString().contains("within an hour");
-    assertThat(report.clean()).isEqualTo(FencePoint.START);
+    lake.catalog.pointers.putAll(newer);
+    pay.assertNoLoss();
+    assertThat(report.faults()).singleElement().asString().contains("other state");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneCommitThatARestoreUndidIsKeptForGood(boolean hasRows) throws Exception {
+  void soIsOneWhoseRivalCameDaysLater(boolean hasRows) throws Exception {
     var older = Map.copyOf(lake.catalog.pointers);
     if (hasRows) {
       pay.append("ed");
@@ -120,6 +184,43 @@ class OtherStatesTest {
     var newer = Map.copyOf(lake.catalog.pointers);
     lake.catalog.pointers.putAll(older);
     pass(Duration.ofDays(9));
+
+    assertThat(lake.hub().round().faults()).hasSize(1);
+
+    lake.catalog.pointers.putAll(newer);
+    pay.assertNoLoss();
+  }
+
+  @Test
+  void soIsOneThatAFailedCommitFollowed() throws Exception {
+    var older = Map.copyOf(lake.catalog.pointers);
+    pay.append("ed");
+    var newer = Map.copyOf(lake.catalog.pointers);
+    lake.catalog.beforeSwap.set(() -> lake.catalog.pointers.putAll(older));
+    assertThatThrownBy(Twins.appending(pay.table(), pay.rows("fay"))::commit)
+        .isInstanceOf(CommitFailedException.class);
+
+    assertThat(lake.hub().round().faults()).hasSize(1);
+
+    lake.catalog.pointers.putAll(newer);
+    pay.assertNoLoss();
+  }
+
+  @Test
+  void soIsAHubsCommitThatLandedAlthoughItWasRefused() throws Exception {
+    var older = Map.copyOf(lake.catalog.pointers);
+    TestHub hub = lake.hub();
+    lake.catalog.meddler =
+        (commit, handler) -> {
+          if (commit) {
+            handler.call();
+          }
+          return handler.call();
+        };
+    hub.turn();
+    lake.catalog.meddler = (commit, handler) -> handler.call();
+    var newer = Map.copyOf(lake.catalog.pointers);
+    lake.catalog.pointers.putAll(older);
 
     assertThat(lake.hub().round().faults()).hasSize(1);
 
@@ -153,15 +254,16 @@ class OtherStatesTest {
         .commit();
   }
 
+  /** No file links them to the present state any more, so they may be another line. */
   @Test
-  void statesFromBeforeTheOwnersBeganToDeleteThemHoldNothingUp() throws Exception {
+  void statesFromBeforeTheOwnersBeganToDeleteThemAreAskedAbout() throws Exception {
     pay.table().updateProperties().set("write.metadata.previous-versions-max", "2").commit();
     for (int i = 0; i < 4; i++) {
       pay.append("ed");
     }
     keepTwoMetadataFiles();
 
-    assertARoundCleans();
+    assertARoundAsksAndThenCleans();
   }
 
   @Test
@@ -225,11 +327,34 @@ class OtherStatesTest {
     assertARoundCleans();
   }
 
+  /**
+   * That state left only what a job that never committed leaves, and is outside the fault model.
+   */
   @Test
-  void soIsOneWhoseMoveNoHubSaw() throws Exception {
-    tryACatalogFromBeforeAMoveTo("file:" + folder.resolve("elsewhere"));
+  void aMoveThatNoHubSawLosesNoFileOfItsOwnAndIsRefusedIfPutBack() throws Exception {
+    var older = Map.copyOf(lake.catalog.pointers);
+    var shared = pay.files();
+    pay.table()
+        .updateProperties()
+        .set("write.metadata.path", "file:" + folder.resolve("elsewhere"))
+        .commit();
+    pay.append("ed");
+    var newer = Map.copyOf(lake.catalog.pointers);
+    var own = pay.files().stream().filter(file -> !shared.contains(file)).toList();
+    assertThat(own)
+        .as("all that the folder shows of it")
+        .singleElement()
+        .asString()
+        .endsWith(".parquet");
+    lake.catalog.pointers.putAll(older);
 
-    expectedToFail("lake-12", () -> assertThatCode(pay::assertNoLoss).doesNotThrowAnyException());
+    assertARoundCleans();
+
+    assertThat(pay.files()).containsAll(own);
+    lake.catalog.pointers.putAll(newer);
+    Job.Report report = lake.hub().round();
+    assertThat(report.faults()).singleElement().asString().contains("outside the table's folder");
+    assertThat(report.clean()).isEqualTo(FencePoint.START);
   }
 
   @Test

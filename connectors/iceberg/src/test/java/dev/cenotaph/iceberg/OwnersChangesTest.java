@@ -375,6 +375,8 @@ class OwnersChangesTest {
     pay.assertNoLoss();
 
     pay.table().manageSnapshots().removeTag("audit").removeBranch("fix").commit();
+    // The catalog has kept the file of its own first try at the expiry.
+    pay.giveUpAsAdvised(lake.hub().round());
     pay.assertClean(lake.hub().round());
     assertThat(pay.filesWith("ann")).isEmpty();
   }
