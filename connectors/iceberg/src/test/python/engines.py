@@ -1,6 +1,7 @@
 """Spark and PyIceberg on local files, for EnginesCheck:  engines.py CATALOG TOKEN FOLDER JARS
 
-It prints "round SUBJECT..." to have those subjects erased, and reads a line when the round is over.
+It prints "round SUBJECT..." to have those subjects erased, and "written" when its writes during
+that round have ended. It then reads a line when the round is over.
 """
 
 import os
@@ -57,6 +58,7 @@ def start_round(*subjects):
 
 
 def finish_round():
+    print("written", flush=True)
     assert input() == "clean"
     live = "customer NOT IN (" + ", ".join(f"'{subject}'" for subject in erased) + ")"
     # The conditions make each engine prune files and row groups by the copies' statistics.

@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import com.google.common.reflect.Reflection;
 import dev.cenotaph.hub.connector.Job;
+import dev.cenotaph.iceberg.files.Storage;
 import java.io.BufferedReader;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,14 +28,6 @@ class EnginesCheck {
     Path log = folder.resolve("engines.log");
     try (TestLake lake = new TestLake(folder)) {
       lake.covered.put("db.pay", TestLake.COLUMNS);
-      // Writers still lose to each other, but before the catalog has written a file for them. Such
-      // a file holds a deletion up until its writer has cleaned up, which OtherStatesTest covers.
-      lake.catalog.meddler =
-          (commit, handler) -> {
-            synchronized (lake.catalog) {
-              return handler.call();
-            }
-          };
       Process engines =
           new ProcessBuilder(
                   tools + "/bin/python",
@@ -46,7 +43,7 @@ class EnginesCheck {
         for (String order = orders.readLine(); order != null; order = orders.readLine()) {
           if (order.startsWith("round ")) {
             Splitter.on(' ').splitToStream(order).skip(1).forEach(lake::fence);
-            Job.Report report = lake.hub().round();
+            Job.Report report = lake.hub(files -> deletingLast(files, folder, orders)).round();
             assertThat(report.faults()).isEmpty();
             assertThat(report.found()).isEmpty();
             assertThat(report.clean()).isEqualTo(lake.fences().point());
@@ -61,5 +58,27 @@ class EnginesCheck {
         engines.destroyForcibly();
       }
     }
+  }
+
+  /**
+   * The engines race every commit of a round, but not its deletion, which begins by listing the
+   * table's folder. Snapshots get no time here, so it could take a file from under a slow writer.
+   * And a writer that has lost a commit holds it up until that writer has cleaned up.
+   */
+  private static Storage deletingLast(Storage real, Path folder, BufferedReader orders) {
+    Supplier<Boolean> written = Suppliers.memoize(() -> orders.lines().anyMatch("written"::equals));
+    return Reflection.newProxy(
+        Storage.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("list")
+              && folder.resolve("pay").toString().equals(arguments[0])) {
+            written.get();
+          }
+          try {
+            return method.invoke(real, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
   }
 }
