@@ -8,7 +8,7 @@ so a bug loses live data. The design therefore has two aims: never lose a live r
 ## Two rules for safety
 
 1. **Every file that a hub writes is named for the seal, and every commit requires that seal.** The seal is an empty snapshot at the head of the branch `cenotaph`. Once it has moved, such a file is in the table or never will be.
-2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under another seal that no snapshot has. It deletes none while [another state of the table](bugs/iceberg-1-owners-changes-around-a-round.md) or [another table](bugs/iceberg-2-files-that-others-need.md) needs any.
+2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under another seal that no snapshot has. It deletes none while [another state of the table](bugs/iceberg-3-failed-commit-or-restore.md) or [another table](bugs/iceberg-2-files-that-others-need.md) needs any.
 
 A crash, a paused hub, a second hub and a lost answer then need no code of their own. The list of expired files is one more such file, so it needs no pointer from the seal.
 A commit proxy can use the same seal: it adds the same requirement to other writers' commits.
@@ -54,7 +54,7 @@ The count uses Parquet's column reader, and the search uses Iceberg's reader. Sh
 - **A move of the seal failed an append for good.** It raised the table's sequence number and left `main` alone. So a writer's requirement held, and SeaweedFS's catalog called its stale number a bad request, which no engine retries. The same empty append makes that an ordinary conflict.
   A seal with no parent may repeat the last number, and would disturb nobody. But if a staged write landed first, it would lower the table's number, and Java's clients refuse to load such a table.
 - **An append was lost, and the catalog was at fault.** The check of procedures found 54 rows fewer than in the twin. The metadata files showed that SeaweedFS 4.18 had accepted the append and a hub's rewrite as the same version.
-  With no hub at all, two threads that set properties lost 13 of 198 acknowledged commits, and none of 200 behind a lock. The check now puts that lock in front of the catalog, and still writes during rounds.
+  With no hub at all, two threads that set properties lost 13 of 198 acknowledged commits, and none of 200 behind a lock. The check now uses Iceberg's own catalog, and still writes during rounds.
   A hub cannot probe for this, since the probe's own commits could destroy another writer's.
 - **SeaweedFS takes only Iceberg's own layout**, so all of a hub's files are under `data/`, and the list of expired files is Avro.
 - A node's JVM is told of four cores, so the launcher passes the true number.

@@ -31,7 +31,6 @@ CATALOG, S3 = f"http://127.0.0.1:{port + 1}", f"http://127.0.0.1:{port}"
 KEY, SECRET, REGION = "example-key", "example-secret", "us-east-1"
 CLIENT = {
     "uri": CATALOG,
-    "prefix": "lake",
     "s3.endpoint": S3,
     "s3.access-key-id": KEY,
     "s3.secret-access-key": SECRET,
@@ -71,7 +70,6 @@ def await_status(subject, text):
 def add_store(*options, **more):
     settings = {
         "catalog": CATALOG,
-        "prefix": "lake",
         "s3": {"endpoint": S3, "region": REGION, "access_key": KEY, "secret_key": SECRET},
         "tables": {"db.payments": {"subject": "customer", "generation": "generation"}},
     }
@@ -154,11 +152,9 @@ step("Spark and PyIceberg fill a table, and Spark updates some rows with positio
 catalog = RestCatalog("lake", **CLIENT)
 catalog.create_namespace("db")
 spark = start_spark()
-# This catalog reuses its metadata files' names, so a hub refuses a table without the last property.
 spark_writes("""CREATE TABLE $table (id bigint, customer string, generation bigint, day int,
     cents decimal(12, 2), note struct<text: string, tags: array<string>>, at timestamp)
-    USING iceberg PARTITIONED BY (day) TBLPROPERTIES ('write.update.mode' = 'merge-on-read',
-    'cenotaph.abandoned-until-ms' = '9223372036854775807')""")
+    USING iceberg PARTITIONED BY (day) TBLPROPERTIES ('write.update.mode' = 'merge-on-read')""")
 spark_writes("""INSERT INTO $table SELECT id, concat('cus-', id % 50), NULL, id % 3, id / 100,
     named_struct('text', concat('note ', id), 'tags', array('a', NULL)), timestamp_seconds(id) FROM range(3000)""")
 python_appends(

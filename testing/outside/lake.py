@@ -14,9 +14,11 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
+from pathlib import Path
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
@@ -26,7 +28,7 @@ import pyarrow.parquet
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import CommitFailedException
 
-from cluster import eventually, require, running
+from cluster import command, eventually, require, running
 from customers import STORE
 from procedures import Operator
 
@@ -40,19 +42,22 @@ SCHEMA = pyarrow.schema(
         ("tags", pyarrow.list_(pyarrow.string())),
     ]
 )
+CATALOG = Path(__file__).resolve().parents[2] / "examples/iceberg/catalog/run"
+JARS = Path(os.environ.get("LAKE_JARS", f"{sys.prefix}/jars")).resolve()
 PORTS = "s3.port s3.port.iceberg s3.port.grpc master.port master.port.grpc".split()
 PORTS += "filer.port filer.port.grpc volume.port volume.port.grpc".split()
 
 
 class OneAtATime(http.server.BaseHTTPRequestHandler):
-    """SeaweedFS 4.18 can accept two commits that race, and lose one. This puts them in a line."""
+    """Puts commits in a line. One that loses then leaves no metadata file to be asked about."""
 
-    lock = threading.Lock()
+    commits = threading.Lock()
 
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         link = http.client.HTTPConnection("127.0.0.1", self.server.catalog_port, timeout=60)
-        with self.lock, contextlib.closing(link), contextlib.suppress(OSError):
+        turn = self.commits if self.command == "POST" else contextlib.nullcontext()
+        with turn, contextlib.closing(link), contextlib.suppress(OSError):
             link.request(self.command, self.path, body, {"Content-Type": "application/json"})
             reply = link.getresponse()
             answer = reply.read()
@@ -69,15 +74,23 @@ class OneAtATime(http.server.BaseHTTPRequestHandler):
 
 
 class Server:
-    """SeaweedFS, which is both the S3 server and the catalog."""
+    """SeaweedFS as the S3 server, and Iceberg's own catalog. One folder has the data of both."""
 
     def __init__(self, folder, port):
         self.folder, self.port, self.data = folder, port, folder / "weed"
         front = http.server.ThreadingHTTPServer(("127.0.0.1", port + len(PORTS)), OneAtATime)
-        front.catalog_port = port + 1
+        front.catalog_port = port + len(PORTS) + 1
         threading.Thread(target=front.serve_forever, daemon=True).start()
         self.front = front
         self.s3, self.catalog = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{front.server_port}"
+        self.files = pyarrow.fs.S3FileSystem(
+            access_key=KEY,
+            secret_key=SECRET,
+            region=REGION,
+            endpoint_override=self.s3,
+            allow_bucket_creation=True,
+        )
+        self.processes = []
         self.data.mkdir()
         keys = [{"accessKey": KEY, "secretKey": SECRET}]
         user = {"name": "lake", "actions": ["Admin", "Read", "Write", "List"], "credentials": keys}
@@ -89,11 +102,26 @@ class Server:
         words += " -volume.preStopSeconds=0"
         ports = [f"-{name}={self.port + n}" for n, name in enumerate(PORTS)]
         paths = [f"-dir={self.data}", f"-s3.config={self.folder}/users.json"]
-        with open(self.folder / "weed.log", "a") as log:
-            self.process = subprocess.Popen(
-                [*words.split(), *ports, *paths], cwd=self.data, stdout=log, stderr=log
-            )
+        self._spawn("weed", *words.split(), *ports, *paths)
+        eventually("the S3 server takes writes", self._takes_writes)
+        port, database = self.front.catalog_port, self.data / "catalog.db"
+        self._spawn("catalog", CATALOG, JARS, port, database, self.s3, KEY, SECRET)
         eventually("the catalog listens", self._listens)
+
+    def _spawn(self, name, *words):
+        with open(self.folder / f"{name}.log", "a") as log:
+            self.processes.append(
+                subprocess.Popen(list(map(str, words)), cwd=self.data, stdout=log, stderr=log)
+            )
+
+    def _takes_writes(self):
+        try:
+            self.files.create_dir("lake")
+            with self.files.open_output_stream("lake/probe") as probe:
+                probe.write(b"probe")
+            return True
+        except OSError:
+            return False
 
     def _listens(self):
         try:
@@ -101,18 +129,24 @@ class Server:
         except OSError:
             return False
 
-    def create_bucket(self):
+    def with_own_catalog(self):
+        """The settings for SeaweedFS's own catalog, which reuses its metadata files' names."""
         master, filer = (f"127.0.0.1:{self.port + n}.{self.port + n + 1}" for n in (3, 5))
         subprocess.run(
             ["weed", "shell", "-master", master, "-filer", filer],
-            input=b"s3tables.bucket -create -name lake -account admin",
+            input=b"s3tables.bucket -create -name reusing -account admin",
             capture_output=True,
             check=True,
         )
+        return {"catalog": f"http://127.0.0.1:{self.port + 1}", "prefix": "reusing"}
 
     def stop(self):
-        self.process.kill()
-        self.process.wait()
+        # A catalog that dies in a commit leaves a state that the table's owners must answer for.
+        with OneAtATime.commits:
+            while self.processes:
+                process = self.processes.pop()
+                process.kill()
+                process.wait()
 
 
 class Lake:
@@ -121,8 +155,8 @@ class Lake:
         self.generations = {f"cus-{n}": 1 for n in range(60)}
         self.ids = itertools.count()
         s3 = {"endpoint": server.s3, "access-key-id": KEY, "secret-access-key": SECRET}
-        s3 = {f"s3.{name}": value for name, value in {**s3, "region": REGION}.items()}
-        self.catalog = RestCatalog(LAKE, uri=server.catalog, prefix="lake", **s3)
+        self.s3 = {f"s3.{name}": value for name, value in {**s3, "region": REGION}.items()}
+        self.catalog = RestCatalog(LAKE, uri=server.catalog, **self.s3)
         self.catalog.create_namespace("db")
         for name in TABLE, TWIN:
             self.catalog.create_table(name, SCHEMA)
@@ -130,14 +164,20 @@ class Lake:
     def join(self):
         s3 = {"endpoint": self.server.s3, "region": REGION, "access_key": KEY, "secret_key": SECRET}
         tables = {TABLE: {"subject": "customer", "generation": "generation"}}
-        settings = {"catalog": self.server.catalog, "prefix": "lake", "s3": s3, "tables": tables}
+        settings = {"s3": s3, "tables": tables, "keep_snapshots_s": 1}
         file = self.server.folder / "lake.json"
-        file.write_text(json.dumps({**settings, "keep_snapshots_s": 1}))
         kind = "--kind iceberg --level counted".split()
         add = ["store", "add", LAKE, *kind, "--settings-file", file]
-        require(not self.cluster.attempt(*add), "A catalog that reuses file names was taken")
-        with self.catalog.load_table(TABLE).transaction() as change:
-            change.set_properties({"cenotaph.abandoned-until-ms": str(2**63 - 1)})
+
+        reusing = self.server.with_own_catalog()
+        catalog = RestCatalog(LAKE, uri=reusing["catalog"], prefix=reusing["prefix"], **self.s3)
+        catalog.create_namespace("db")
+        catalog.create_table(TABLE, SCHEMA)
+        file.write_text(json.dumps({**settings, **reusing}))
+        refused = command(*add, "--dir", self.cluster.folder)
+        require(refused.returncode, "A catalog that reuses file names was taken")
+
+        file.write_text(json.dumps({**settings, "catalog": self.server.catalog}))
         self.cluster.do(*add)
 
     def join_with_rows_of_unknown_age(self):
@@ -179,7 +219,8 @@ class Lake:
         def appended(name):
             try:
                 return self.catalog.load_table(name).append(rows) is None
-            except CommitFailedException:
+            except (CommitFailedException, FileNotFoundError):
+                # A round has moved main, and may even have expired the snapshot that was loaded.
                 return False
 
         for name in TABLE, TWIN:
@@ -222,9 +263,7 @@ class Lake:
 
     def dead_rows_in_files(self):
         """PyIceberg leaves the files of a commit that lost, so only those of a snapshot count."""
-        s3 = pyarrow.fs.S3FileSystem(
-            access_key=KEY, secret_key=SECRET, region=REGION, endpoint_override=self.server.s3
-        )
+        s3 = self.server.files
         table = self.catalog.load_table(TABLE)
         paths = {
             task.file.file_path.removeprefix("s3://")
@@ -320,11 +359,10 @@ class LakeOperator(Operator):
 
 def check(random, folder, port):
     server = Server(folder, port)
-    server.start()
     try:
-        server.create_bucket()
+        server.start()
         topology = {"hubs": 2, "stores": [{"name": STORE, "kind": "key-value"}]}
-        with running(folder, port + len(PORTS) + 1, topology) as cluster:
+        with running(folder, port + len(PORTS) + 2, topology) as cluster:
             lake = Lake(cluster, server, random)
             lake.join_with_rows_of_unknown_age()
             operator = LakeOperator(cluster, lake, random)
@@ -338,7 +376,9 @@ def check(random, folder, port):
                 operator.settle()
                 lake.require_no_loss()
                 lake.settle()
-                require(not lake.dead_rows_in_files(), "A file has an erased row")
+                # The last round that was asked for may still be under way, and expire its own seal.
+                with OneAtATime.commits:
+                    require(not lake.dead_rows_in_files(), "A file has an erased row")
             eventually("every alert ends", lambda: not cluster.listed("/v1/alerts"))
     finally:
         server.stop()

@@ -72,7 +72,7 @@ class EnginesCheck {
         (proxy, method, arguments) -> {
           if (method.getName().equals("list")
               && folder.resolve("pay").toString().equals(arguments[0])) {
-            written.get();
+            var unused = written.get();
           }
           try {
             return method.invoke(real, arguments);
