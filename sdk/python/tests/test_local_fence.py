@@ -10,7 +10,7 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import pytest
-from rig import RunningCluster, command, ports, serving, soon, unique
+from rig import PATIENCE_S, RunningCluster, command, ports, serving, soon, unique
 from shop import Shop
 from test_service import NewDatabase
 
@@ -49,8 +49,13 @@ def refusers(cluster: RunningCluster, subject: str) -> list[str]:
 
 
 def test_no_service_needs_a_hub_or_the_authority(
-    new_database: NewDatabase, cluster: RunningCluster, request: pytest.FixtureRequest
+    new_database: NewDatabase,
+    cluster: RunningCluster,
+    request: pytest.FixtureRequest,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    # A reopened subject still reads as erased if the hubs take a second to say otherwise.
+    monkeypatch.setattr("cenotaph.gate._HASTE_S", PATIENCE_S)
     early, ann, bo, cy = (unique(one) for one in ("early", "ann", "bo", "cy"))
     cluster.erase(early)
     shops, names = [], set()
@@ -96,7 +101,7 @@ def test_a_refusal_is_audited_once_though_an_answer_is_lost(
 
     def lose_first_answer(*batch: Any) -> bool:
         sent.append(record(*batch))
-        return len(sent) > 1 and sent[-1]
+        return sent.count(True) > 1 and sent[-1]
 
     monkeypatch.setattr(gate, "record", lose_first_answer)
     shop = Shop(gate, cenotaph.SQLite, new_database(cenotaph.SQLite))
@@ -125,6 +130,8 @@ def test_an_acknowledgement_waits_for_the_guard(
     with local(cluster, name, port):
         with serving(shop.application(), port):
             soon(lambda: shop.service.fence == "local")
+        # It comes before the erasures, so that no hub knows of them and not of the pause.
+        cluster.run("store", "pause", name)
         status, problem = call(cluster, "/v1/erasures", {"subject": ann})
         assert (status, name in problem["detail"]) == (503, True)
         status, erasure = call(cluster, "/v1/erasures", {"subject": ann}, Prefer="respond-async")
@@ -133,7 +140,6 @@ def test_an_acknowledgement_waits_for_the_guard(
         soon(lambda: cluster.authority.erasure(erasure["id"]).pending_stores == [name])
         shop.write(ann)
 
-        cluster.run("store", "pause", name)
         with serving(shop.application(), port):
             assert cluster.authority.erase(ann).details["awaited_stores"] == []
             with pytest.raises(cenotaph.Refused):

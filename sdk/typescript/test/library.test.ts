@@ -388,8 +388,11 @@ test("a service outlives an idle connection that the server ends", async () => {
   const { pool } = postgres;
   const shop = await openShop(cluster.app.gate("shop"), pool);
   const ender = await pool.connect();
-  const { rows } = await pool.query("SELECT pg_backend_pid() AS pid");
-  const dropped = new Promise((resolve) => pool.once("remove", resolve));
+  const idle = await pool.connect();
+  const { rows } = await idle.query("SELECT pg_backend_pid() AS pid");
+  idle.release();
+  // The pool also removes other connections, when they have been idle for long.
+  const dropped = new Promise((resolve) => pool.on("remove", (one) => one === idle && resolve(0)));
   await ender.query("SELECT pg_terminate_backend($1)", [rows[0].pid]);
   await dropped;
   ender.release();

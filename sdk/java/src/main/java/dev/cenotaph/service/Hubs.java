@@ -14,14 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The gate, in this library's terms. Thread-safe. */
 final class Hubs {
-  private static final Duration HASTE = Duration.ofSeconds(1);
+  static final Duration HASTE = Duration.ofSeconds(1);
   private static final long REST_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ServiceGate gate;
+  private final Duration haste;
   private final AtomicLong restUntil = new AtomicLong(System.nanoTime());
 
-  Hubs(HubGate gate) {
+  Hubs(HubGate gate, Duration haste) {
     this.gate = gate.forService();
+    this.haste = haste;
   }
 
   List<HubGate.Verdict> judge(List<Claim> claims) {
@@ -32,13 +34,13 @@ final class Hubs {
     return asking(() -> gate.read(subject));
   }
 
-  /** Empty if no hub says within a second. Then none is asked for a while. */
+  /** Empty if no hub says in time. Then none is asked for a while. */
   Optional<HubGate.Reading> readAtOnce(String subject) {
     if (System.nanoTime() - restUntil.get() < 0) {
       return Optional.empty();
     }
     try {
-      return Optional.of(gate.read(subject, HASTE));
+      return Optional.of(gate.read(subject, haste));
     } catch (GateException e) {
       restUntil.set(System.nanoTime() + REST_NANOS);
       return Optional.empty();

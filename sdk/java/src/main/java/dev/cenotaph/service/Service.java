@@ -62,7 +62,11 @@ public final class Service implements AutoCloseable {
    */
   public static Service open(HubGate gate, DataSource source, Tables<Connection> tables)
       throws SQLException {
-    Service service = new Service(new Hubs(gate), Database.open(source), tables);
+    return open(new Hubs(gate, Hubs.HASTE), source, tables);
+  }
+
+  static Service open(Hubs hubs, DataSource source, Tables<Connection> tables) throws SQLException {
+    Service service = new Service(hubs, Database.open(source), tables);
     service.watcher.scheduleWithFixedDelay(service::look, 0, 1, TimeUnit.SECONDS);
     return service;
   }

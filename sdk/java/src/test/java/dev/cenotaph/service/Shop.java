@@ -51,9 +51,9 @@ class Shop implements Tables<Connection>, Kept.Expiry<Connection>, TestRoutes, A
       execute("CREATE INDEX " + table + "_customer ON " + table + " (customer)");
     }
     URI hub = URI.create("http://127.0.0.1:" + gatePort);
-    service =
-        Service.open(
-            new HubGate("shop", List.of(hub), "any", null, Duration.ofSeconds(5)), pool, this);
+    HubGate gate = new HubGate("shop", List.of(hub), "any", null, Duration.ofSeconds(5));
+    // A hub that is up must not count as down because this JVM has paused for a second.
+    service = Service.open(new Hubs(gate, Duration.ofMinutes(1)), pool, this);
     endpoint = new Endpoint(service, TOKEN, this);
   }
 

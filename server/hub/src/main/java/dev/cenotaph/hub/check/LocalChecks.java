@@ -28,6 +28,12 @@ final class LocalChecks {
   private static final int HOLD_MS = 1200;
   private static final int RACES = 100;
   private static final int WRITERS = 4;
+  private static final int TRIES = 3;
+
+  /**
+   * Far longer than the gap between a writer's calls, and shorter than a sweep waits for a lock.
+   */
+  private static final List<Integer> BUSY_HOLDS_MS = List.of(610, 730, 870, 1010, 1130, 1270);
 
   private final Deployment target;
   private long epoch;
@@ -114,10 +120,10 @@ final class LocalChecks {
     AtomicBoolean over = new AtomicBoolean();
     List<CompletableFuture<?>> writers = new ArrayList<>();
     if (sharesGuard(subject)) {
-      for (int holdMs : List.of(170, 230, 290, 370)) {
+      for (int holdMs : BUSY_HOLDS_MS) {
         writers.add(target.aside(() -> keepWriting(subject, holdMs, over)));
       }
-      Uninterruptibles.sleepUninterruptibly(TO_BEGIN);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(HOLD_MS));
     }
     try {
       target.erase(subject);
@@ -130,14 +136,17 @@ final class LocalChecks {
     target.requireErased(subject, "from its busy writers");
   }
 
+  /** Two writes that take turns need both their pauses, so no delay makes them seem to share. */
   private boolean sharesGuard(PlayedGate.Subject subject) throws StoreFailure {
-    CompletableFuture<Integer> open = target.startWrite(subject, HOLD_MS);
-    Uninterruptibles.sleepUninterruptibly(TO_BEGIN);
-    target.write(subject, 1, 0);
-    Uninterruptibles.sleepUninterruptibly(TO_BEGIN);
-    boolean passed = !open.isDone();
-    open.join();
-    return passed;
+    for (int i = 0; i < TRIES; i++) {
+      Stopwatch both = Stopwatch.createStarted();
+      CompletableFuture<Integer> other = target.startWrite(subject, HOLD_MS);
+      List<Integer> statuses = List.of(target.write(subject, 1, HOLD_MS), other.join());
+      if (statuses.equals(List.of(200, 200)) && both.elapsed().toMillis() < 1.9 * HOLD_MS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean keepWriting(PlayedGate.Subject subject, int holdMs, AtomicBoolean over)

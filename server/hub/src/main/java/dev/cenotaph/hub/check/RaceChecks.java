@@ -45,11 +45,16 @@ record RaceChecks(Deployment target) {
   }
 
   void openTransactions() throws StoreFailure {
-    for (PlayedGate.Subject subject : List.of(target.newSubject(), target.knownSubject())) {
-      CompletableFuture<Integer> write = open(subject, HOLD_MS);
-      target.erase(subject);
-      write.join();
-      target.requireErased(subject, "from a transaction that was open during the sweep");
+    for (boolean known : List.of(false, true)) {
+      // A write that the sweep has overtaken was not open during it, and shows nothing.
+      boolean committed = false;
+      for (int i = 0; i < TRIES && !committed; i++) {
+        PlayedGate.Subject subject = known ? target.knownSubject() : target.newSubject();
+        CompletableFuture<Integer> write = open(subject, HOLD_MS);
+        target.erase(subject);
+        committed = write.join() == 200;
+        target.requireErased(subject, "from a transaction that was open during the sweep");
+      }
     }
   }
 
@@ -92,7 +97,8 @@ record RaceChecks(Deployment target) {
     GuardedStore.Erase call = target.nextCall(1000, TOMBSTONE, swept, busy);
     CompletableFuture<Integer> write = open(busy, HOLD_MS);
     CompletableFuture<Boolean> sweep = target.aside(() -> sweeping && succeeds(call));
-    Uninterruptibles.sleepUninterruptibly(TO_BEGIN);
+    // A sweep has more statements to run than a write before it holds its locks.
+    Uninterruptibles.sleepUninterruptibly(TO_BEGIN.multipliedBy(2));
     CompletableFuture<Integer> neighbour = target.startWrite(target.beside(stem, "a0"), 0);
     neighbour.join();
     // A write that had to wait ends at about the same moment as the one that it waited for.
