@@ -88,7 +88,7 @@ A catalog drops a tag or branch that is made at the very moment at which its sna
 
 A staged write counts as published while `main` descends from its cherry-pick, or once it has itself been the head of `main`.
 
-A hub that sees a table's metadata leave its folder, even while the store is paused, leaves an empty file `moved-at-TIME` there. Later rounds in that folder ask for the same answer. A move that no hub saw is a known issue. A single commit within 30 seconds of its rival is taken to have lost a race, and needs no answer. If its writer left its files, as PyIceberg does, it may hold erasures up for an hour. A backup of the catalog from before a finished round needs the files' backup too, as after any expiry.
+A hub that sees a table's metadata leave its folder, even while the store is paused, leaves an empty file `moved-at-TIME` there. Later rounds in that folder wait for `cenotaph.abandoned-until-ms` too.
 
 A table is refused for metadata files that lie outside the table's folder, or whose names have no UUID, such as `v7.metadata.json`. A restored catalog would overwrite those. Setting `cenotaph.abandoned-until-ms` to `9223372036854775807` gives up all other states, and lifts this refusal.
 

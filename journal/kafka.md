@@ -102,5 +102,3 @@ The manual gives the rule, and leaves these details out.
 A hub goes on only once it has seen every partition's leader refuse a stamp that is two minutes newer than any from before the erasure. So a wrong clock delays erasures. If a leader's clock later goes back by more than that, or you raise the limit, and a late record lands, its erasure turns partial again. A hub that restarts needs those seven minutes again. Its probes are refused and so write nothing, but a broker logs each as an error. Each hub sends one for each partition every 30 s while there are erasures.
 
 The sweeping hub reads every record once, and again after it restarts.
-
-If a partition loses its end, as in an unclean election, the hub trims no record that took the place of a committed one. It tells them by the commit's leader epoch. KafkaJS and a reset of offsets commit no epoch. The hub trims nothing by such a commit while the topic allows unclean elections, or until the offsets that it saw a partition lose have left.
