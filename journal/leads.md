@@ -91,6 +91,7 @@ CI:
 From the testers of those fixes:
 
 - When the archive shows that the disks are old, the 503 names only `archive status` and `hold confirm`. It should say that the disks are old, and name `recover`.
+- The first node of a new cluster is its only elector until a few tenths of a second after a second hub or store node serves. If it dies by then, no change is confirmed while it is down. By reading: see [the second agent's case](bugs/second-agent-stood-by-too-early.md).
 - Removing an only store's second agent while the whole authority is down seems to leave the start waiting for `hold confirm`, since that agent is still an elector. By reading.
 - A deployed cluster with no archive, in which no store node has ever started, seems to need `hold confirm` after each whole restart, and says that its disks are empty. By reading.
 - By reading, a copy could raise a false `writes_lost`: it began an epoch that no other copy entered, a longer log then won, and a member that answers late gives it that log's mark before it has cut its own epoch off. `LostWrites.compareWithMembers` could wait until the copy follows a primary.

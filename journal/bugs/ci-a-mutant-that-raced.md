@@ -35,7 +35,5 @@ These still depend on the machine, though only on a stall of seconds or on an el
 | Test | What would have to happen |
 |---|---|
 | `StandbysTest.oneThatLags…` | Its lease of 5 s ends before the check, and the mutant survives. |
-| `WebhookDeliveryTest.anEndpointThatIsGone…` | The first window takes 4 s, and the mutant survives. |
 | `ReadsAndBlobsTest.aLargeWriteHoldsUp…` | A small write misses its deadline of 3 s, and the test fails. |
-| `SlowTransferTest.theMemberNeeds…` | The burst outlasts a chunk's 24 s, and the test fails. |
-| `RatisFaultsTest.aLeaderWhoseHandOver…`, `CleanStopTest`, `PutBackCopiesTest.theMarkThatWentAhead…` | The leader changes by itself just after the test has found it, and the test fails. |
+| `CleanStopTest`, `PutBackCopiesTest.theMarkThatWentAhead…` | The leader changes by itself just after the test has found it, and the test fails. |

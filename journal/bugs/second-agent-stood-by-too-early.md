@@ -15,6 +15,7 @@ only after an answer that does not say so. Until then it says that it is waiting
 - An agent that had been deposed by one on a different server also said "standing by", though it would not take over before it saw a heartbeat. It now says that.
 
 **Test.** `SecondAgentTest.theFirstMayDieAsSoonAsTheSecondIsNotOffTheRoll`, with the mutant `second-agent-stands-by-early`. `itStaysOffTheRollIfTheFirstDiedBeforeItCame` shows the example's state.
+With real processes, and the first agent killed as the second logged "is standing by", 4 erasures of 4 stayed unconfirmed before the fix, and none of 4 after it.
 
 **What remains.** The second process of any cluster joins the roll in the same way, be it a hub or a store's node, and says "serving" a few tenths of a second before that.
 If the only elector dies in that time, changes stay unconfirmed until it returns, or an operator writes it off and runs `hold confirm`. "Serving" is true of such a node, and must not wait for the roll, or a lost elector would keep its replacement from serving.
