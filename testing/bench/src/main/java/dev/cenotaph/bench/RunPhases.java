@@ -171,6 +171,7 @@ final class RunPhases {
     parts.add(WriteTraffic.start(run, writer, new ReadBacks(run, clients)));
     parts.add(ReadTraffic.start(run, clients, probes));
     parts.add(run.tasks.start(() -> WorkerTraffic.run(run, clients, writer)));
+    parts.add(run.tasks.start(probes::checkEarlierErasures));
     parts.add(run.tasks.start(erasures::send));
     parts.add(run.tasks.start(this::measureProcesses));
     parts.add(run.tasks.start(this::measureWaits));

@@ -28,6 +28,7 @@ public final class Probes {
 
   private static final int PAGE_ROWS = 100;
   private static final int EXPORTS_AT_ONCE = 16;
+  private static final double EARLIER_CHECK_GAP_S = 0.2;
   private static final ObjectReader EXPORTED_ROWS =
       Json.MAPPER.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -73,6 +74,22 @@ public final class Probes {
         .computeIfAbsent(
             new Copy(shard.number(), node), copy -> new Counts(run, clients, shard.store(), node))
         .count(subject, last);
+  }
+
+  /**
+   * Looks for the subjects that set-up erased, until warm-up ends. The bench's own checks then no
+   * longer run for the first time in the measured seconds. See journal/bad-seconds.md.
+   */
+  public void checkEarlierErasures() throws InterruptedException {
+    for (int i = 0; i < run.workload.subjects().alreadyErased(); i++) {
+      double atS = i * EARLIER_CHECK_GAP_S - run.workload.warmupS();
+      if (atS >= 0) {
+        return;
+      }
+      run.clock.sleepUntil(run.clock.atUs(atS));
+      readEverywhere(run.population.erased(i));
+      run.tasks.watch(countEverywhere(run.population.erased(i)));
+    }
   }
 
   /** Reads a subject from every store and, unless too many exports are waiting, exports it. */
