@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +42,7 @@ public final class CoreWarden {
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(Jvm.smallCommand(clusterDir));
     command.addAll(List.of(CoreWarden.class.getName(), clusterDir.toString()));
+    command.add(Long.toString(ProcessHandle.current().pid()));
     new ProcessBuilder(command)
         .redirectInput(new File("/dev/null"))
         .redirectErrorStream(true)
@@ -48,7 +50,7 @@ public final class CoreWarden {
         .start();
   }
 
-  /** Its argument is the cluster's folder. */
+  /** Its arguments are the cluster's folder and the id of the process that started the nodes. */
   public static void main(String[] args) throws IOException {
     Path dir = Path.of(args[0]);
     try (FileChannel lock = FileChannel.open(dir.resolve("warden.lock"), CREATE, WRITE)) {
@@ -59,7 +61,7 @@ public final class CoreWarden {
         System.out.println("Background threads stay ordinary, since \"ulimit -e\" is under 20");
         return;
       }
-      new Watch(NodeFolder.parent(dir)).run();
+      new Watch(NodeFolder.parent(dir), ProcessHandle.of(Long.parseLong(args[1]))).run();
     }
   }
 
@@ -68,10 +70,12 @@ public final class CoreWarden {
         new IdleThreads(
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
     private final Path nodes;
+    private final Optional<ProcessHandle> starter;
     private boolean stopped;
 
-    Watch(Path nodes) {
+    Watch(Path nodes, Optional<ProcessHandle> starter) {
       this.nodes = nodes;
+      this.starter = starter;
     }
 
     void run() {
@@ -91,6 +95,8 @@ public final class CoreWarden {
           return false;
         }
         threads.scan(pids);
+        // One that stays is a bench, whose clients' loops are on the path of each write too.
+        starter.filter(ProcessHandle::isAlive).ifPresent(ThreadRanks::rankPathOf);
       }
       boolean was = threads.isOverloaded();
       threads.tick();

@@ -143,7 +143,7 @@ final class IdleThreads implements AutoCloseable {
   private void meet(Path folder) {
     int id = Integer.parseInt(String.valueOf(folder.getFileName()));
     try {
-      String name = Files.readString(folder.resolve("comm"), ISO_8859_1).strip();
+      String name = ThreadRanks.nameOf(folder);
       ThreadRanks.rank(id, name);
       if (!overloaded && BACKGROUND.matcher(name).matches()) {
         watched.put(folder, new Watched(id, name, folder));

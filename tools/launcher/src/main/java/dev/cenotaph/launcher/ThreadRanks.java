@@ -1,10 +1,17 @@
 package dev.cenotaph.launcher;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import java.io.File;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
@@ -42,6 +49,25 @@ final class ThreadRanks {
   }
 
   private ThreadRanks() {}
+
+  /** Ranks the threads that a write waits for, and leaves the process's others as they are. */
+  static void rankPathOf(ProcessHandle process) {
+    File[] threads = new File("/proc/" + process.pid() + "/task").listFiles();
+    for (File thread : Objects.requireNonNullElse(threads, new File[0])) {
+      try {
+        String name = nameOf(thread.toPath());
+        if (ON_THE_PATH.matcher(name).matches()) {
+          rank(Integer.parseInt(thread.getName()), name);
+        }
+      } catch (IOException ended) {
+        // There is nothing left to rank.
+      }
+    }
+  }
+
+  static String nameOf(Path thread) throws IOException {
+    return Files.readString(thread.resolve("comm"), ISO_8859_1).strip();
+  }
 
   /** Also undoes whatever the thread has inherited from the one that started it. */
   static void rank(int thread, String name) {

@@ -70,6 +70,19 @@ class IdleThreadsTest {
   }
 
   @Test
+  void ofABenchOnlyTheLoopsAreRanked() throws Exception {
+    Process loop = start("frames-3-1", "nice", "-n", "10");
+    Process engine = start("engine");
+    int ordinary = statOf(engine, 19);
+
+    ThreadRanks.rankPathOf(loop.toHandle());
+    ThreadRanks.rankPathOf(engine.toHandle());
+
+    assertThat(statOf(loop, 19)).isEqualTo(ordinary);
+    assertThat(statOf(engine, 19)).isEqualTo(ordinary);
+  }
+
+  @Test
   void aStarvedThreadIsRaisedAndLaterLoweredAgain() throws Exception {
     Process flusher = start("rocksdb:high");
     Process hog = start("hog");
