@@ -3,6 +3,19 @@
 The tests ran in loops on a machine with six to eleven runnable threads for each core, most of them under a small program that holds random threads still.
 The one fault of the product has [its own page](second-agent-stood-by-too-early.md).
 
+| What ran | Runs | Failures |
+|---|---|---|
+| All tests of `server/authority`, before the changes below | 2 | 0 |
+| Its ten classes with the most threads, before the first change below | 1 | 1 test |
+| Five classes with real Raft groups, after it | 6 | 0 |
+| All tests of `server/authority` after them, with no threads held | 1 | 0 |
+| `connectors/redis` | 3 | 0 |
+| `tools/launcher`, `tools/intake` and `server/agent` | 3 | 0 |
+| `tools/cli` | 2 | 0 |
+| `examples/redis/run`, after the fix, with no threads held | 5 | 0 |
+| Every mutant that names a test | 1 | 0 |
+| The 42 mutants of the store's nodes, the client, the hub and Redis whose tests wait, with no threads held | 2 | 0 |
+
 ## What changed
 
 | Test | The race | Seen | Now |
