@@ -114,17 +114,22 @@ final class LocalChecks {
     }
   }
 
-  /** The writers' transactions overlap, so there is no moment at which none has the guard. */
+  /** One sweep may get through by luck, if the service stalls and its writers all end together. */
   private void busySubject() throws StoreFailure {
-    PlayedGate.Subject subject = written();
+    if (sharesGuard(written())) {
+      sweepAmongWriters(written());
+      sweepAmongWriters(written());
+    }
+  }
+
+  /** The writers' transactions overlap, so there is no moment at which none has the guard. */
+  private void sweepAmongWriters(PlayedGate.Subject subject) throws StoreFailure {
     AtomicBoolean over = new AtomicBoolean();
     List<CompletableFuture<?>> writers = new ArrayList<>();
-    if (sharesGuard(subject)) {
-      for (int holdMs : BUSY_HOLDS_MS) {
-        writers.add(target.aside(() -> keepWriting(subject, holdMs, over)));
-      }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(HOLD_MS));
+    for (int holdMs : BUSY_HOLDS_MS) {
+      writers.add(target.aside(() -> keepWriting(subject, holdMs, over)));
     }
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(HOLD_MS));
     try {
       target.erase(subject);
     } catch (StoreFailure e) {

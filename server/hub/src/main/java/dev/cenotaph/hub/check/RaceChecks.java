@@ -78,8 +78,10 @@ record RaceChecks(Deployment target) {
     for (int i = 0; i < TRIES && oneWriterAtATime; i++) {
       oneWriterAtATime = !neighbourPasses(/* sweeping= */ false);
     }
-    for (int i = 0; i < TRIES && !oneWriterAtATime; i++) {
-      if (neighbourPasses(/* sweeping= */ true)) {
+    // One write may pass only because its sweep was late.
+    int passed = 0;
+    for (int i = 0; i < TRIES + 2 && !oneWriterAtATime; i++) {
+      if (neighbourPasses(/* sweeping= */ true) && ++passed == 2) {
         return;
       }
     }
