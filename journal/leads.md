@@ -47,7 +47,7 @@ Services, Kafka and Iceberg:
 
 - An operator cannot export an erased subject's kept rows. One open transaction of an erased subject holds up every later acknowledgement, since guards are set in order. A fix needs holes in `GuardReport.through`, and so in the model, `GuardWaits` and `acknowledged_at`. A vouch can keep its watermark.
 - A Java read in a read-only PostgreSQL transaction above `READ COMMITTED` fails in an outage, even with a local fence.
-- [A hold on PostgreSQL's kept rows](bugs/holds-4-a-backup-between-a-sweep-and-its-reminder.md) has not met a recovery that reorders the log, a reopening, or `pg_restore`. Reminders go by position, so try the first of these first.
+- [A hold on PostgreSQL's kept rows](bugs/holds-4-a-backup-between-a-sweep-and-its-reminder.md) has not met a recovery that reorders the log, or `pg_restore`. Reminders go by position, so try the first of these first.
 - The monthly report makes one read for each erasure and store, and has not been timed with hundreds of stores. No test in CI uses the Spring starter with JPA.
 - A Kafka erasure waits for every older record, even if its subject has none. A filter of subjects for each stretch of offsets could confirm most after seven minutes.
 - Kafka's `poll` waits for the gate between fetches, and keeps only about half of its ungated rate in batches of 5,000, and a fifth in batches of 500.
