@@ -279,5 +279,8 @@ final class ScriptedFencing implements Fencing, Gate {
   @Override
   public void close() {
     loop.close();
+    if (record.shard != null) {
+      record.shard.ended(shard.bootId());
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.cenotaph.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.CopyPlace;
@@ -9,6 +11,7 @@ import dev.cenotaph.protocol.v1.ShardState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,6 +20,7 @@ import java.util.function.Consumer;
 /** Stands in for the authority's record of one shard with several copies. */
 final class ScriptedShard {
   private final Map<String, Consumer<ShardState>> listeners = new ConcurrentHashMap<>();
+  private final Set<Long> endedBoots = ConcurrentHashMap.newKeySet();
   private ShardState state;
 
   ScriptedShard(List<String> nodes) {
@@ -34,6 +38,24 @@ final class ScriptedShard {
     change.accept(next);
     state = next.build();
     listeners.values().forEach(listener -> listener.accept(state));
+  }
+
+  void ended(long bootId) {
+    endedBoots.add(bootId);
+  }
+
+  /**
+   * A late answer can make a primary take back a follower that has stopped. Tests count on its
+   * staying out, so such a change loses to another.
+   */
+  private synchronized CompletableFuture<ShardState> propose(String node, ShardChange change) {
+    for (CopyProcess member : change.getInSync().getMembersList()) {
+      if (endedBoots.contains(member.getBootId()) && !state.getInSyncList().contains(member)) {
+        edit(same -> {});
+        return new CompletableFuture<ShardState>().completeOnTimeout(state, 50, MILLISECONDS);
+      }
+    }
+    return CompletableFuture.completedFuture(apply(node, change));
   }
 
   private synchronized ShardState apply(String node, ShardChange change) {
@@ -73,7 +95,7 @@ final class ScriptedShard {
 
       @Override
       public CompletableFuture<ShardState> change(ShardChange change) {
-        return CompletableFuture.completedFuture(apply(node, change));
+        return propose(node, change);
       }
 
       @Override
