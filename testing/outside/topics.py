@@ -79,10 +79,15 @@ class Brokers:
 
 
 def until_kafka_answers(what, call):
+    said = set()
+
     def once():
         try:
             return [call()]
-        except KafkaException:
+        except KafkaException as error:
+            if str(error) not in said:
+                said.add(str(error))
+                print(f"    Waiting until {what}: {error}")
             return None
 
     return eventually(what, once)[0]
