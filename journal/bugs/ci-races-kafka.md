@@ -23,9 +23,10 @@ The Python library's tests now run under a second leader, where the hub trims on
 
 ## What is left
 
-**`topics.py` failed once, and the cause is not known.** After `crash_brokers`, a new confluent-kafka consumer could not read its group's commits for 180 s. No part of Cenotaph is in that call, and a send had just succeeded.
-The controllers' log shows that broker 1 led the offsets' partition with all three replicas in sync from about two seconds before the first try. It had been elected alone, as the last known leader, a second earlier. So either its coordinator failed to load, or the client stuck.
-The brokers keep no log there, and the check dropped Kafka's error. It now prints it. The next step is to repeat that crash alone, with the brokers' logs on.
+**`topics.py` failed once, apparently through a fault of Kafka 4.4 itself, and can fail so again.** After `crash_brokers`, a new confluent-kafka consumer could not read its group's commits for 180 s. No part of Cenotaph is in that call, and a send had just succeeded.
+The controllers' log shows that broker 1 led the offsets' partition with all three replicas in sync from about two seconds before the first try. It had been elected alone, as the last known leader, a second earlier.
+Three brokers alone, with no Cenotaph, did the same in 1 of 38 rounds of killing and starting them all. That client timed out for 25 s, and a fresh one then got `NOT_COORDINATOR`, so the group's coordinator had probably failed to load.
+`restoredDisksMakeTheErasureLapse…` also kills all brokers and then commits. The brokers keep no log in `topics.py`, which now prints Kafka's error. The next step is to repeat those rounds with the brokers' logs on, and to see whether a new leader for the offsets' partition ends it.
 
 A gated transaction, and the order of a send of over 10,000 records, still need the producer not to stall for the topic's five seconds. The TypeScript tests need their partition to keep its first leader, which it loses only if that broker is silent for nine seconds.
 
