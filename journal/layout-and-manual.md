@@ -77,3 +77,37 @@ That last row is about 17,000 words, some of which repeat a rule for context. So
 The table of metrics was cut and then put back, since a test checks each name in it against a running node.
 
 A script listed every name in code type that the old pages had and that the new pages, `--help` and the OpenAPI file lack. That found the types of a subject column, the metrics of certificates and the names of the standard stores, which went back in.
+
+### A first reading
+
+A model that had seen none of the code or the journal read the README and the pages on concepts, architecture, operation and reference. No person has made this test.
+It explained a write, an erasure and a recovery, and then compared that with the comments of the classes behind them and with a real recovery. It found no error in the three accounts.
+
+It then followed the manual once, on the quick start's cluster of three members and one store node.
+
+| Task | At first reading |
+|---|---|
+| A store is down | **The page misled.** It opened with "Erasures are still acknowledged", but `erase` exited with 5, since the only witness was down. The exception was in the section's last paragraph, and the table of exit codes called 5 an unknown outcome. Both now say so at once. |
+| An erasure is stuck behind a paused store | It worked as written. |
+| Restoring a store | The three commands were refused, since a new node has no backup. The page's remedy for that worked, and so did the commands after a `backup`. The reader had to guess which folder to move. |
+| Recovering from two lost disks | It worked. The reader had to guess what starting a node "empty" takes, and whether to give `--wait`. The example did not say that `hold confirm` asks a question. |
+| Replacing one member's disk | It worked as written. |
+| `cenotaph demo` | All 26 checks passed, in 65 s. |
+
+The runbook used "bundle" before anything defined it, and the glossary lacked holds and brakes. A recovery's "notes" were not explained, and no page said that an export's values are in base64.
+Those are mended. "Drain" still means both a step of the saga and the emptying of a node.
+
+The reader then went through the text that had moved here for the pages that users need, and through the old sentences that a script found nowhere else. These facts went back:
+
+- The format versions that each release added
+- That a local fence needs feature level 6
+- That a recovery leaves erasures waiting for a service that only a hub remembers, and may forget a chosen hub
+- That the next purge deletes the remains of a lost log
+- The statuses that go with `cut_off`, and that a standby agent fails `/readyz`
+- That `store lease` overrides the topology for good
+- What a directory must resolve, and how a weaker service recognizes a repeated request
+- That an attestation's reference is kept for good, and that exports need `--without` an attested store that offers none
+- PostgreSQL's `40001` when no connection is spare, and how far a sequence jumps
+- How to replace a lost hub
+
+`testing.md` said that each of CI's scripts has a hundred ports, but many have fewer. It also left out two of the models, and several kinds of stage.
