@@ -8,11 +8,10 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 Three testers each gave a few minutes to the new features, and reproduced eight bugs in the local fence, holds and Iceberg. So more are likely, and nobody has tried their fixes.
 They did not try the monthly report, TypeScript, or a recovery with a local fence. The [recorded history](checks-from-outside.md#what-it-leaves-out) has tried borrowed values since, but never with bad blocks on two copies at once.
 [Several changed tests are weaker](bugs/changed-tests-of-the-write-path.md) than they were. The change to `PostgresFailoverTest` came after that review.
+[The reading of the later changes](bugs/changed-tests-after-the-races.md) lists more, and ends with three leads about replicas, Kafka and Iceberg.
 
 Seen once, and not traced:
 
-- `examples/redis/run` failed in a busy CI. After the first agent was killed, `erase` stayed "in force, but not confirmed" until the client gave up, although the second agent had been standing by.
-- `ReplicationTest.anyMemberCommitsAndEveryMemberAppliesInOneOrder` ran out of its 5 s at a load of 300, with one leader throughout.
 - The scripts for the old bugs services-5 and services-12 did not finish, and the 58 for PostgreSQL were not run.
 - A KafkaJS worker without `autoCommitThreshold: 1` holds erasures up behind an aborted job until its next one. The library cannot enforce that setting.
 - The first measured seconds decide `main.json`'s gate. On the disk at 200,000 writes/s they are slow while the disk's own syncs are quick.

@@ -54,7 +54,7 @@ public final class Agent {
   }
 
   /** An operator may stop the agent in charge as soon as the other says that it is ready. */
-  private enum Standby {
+  enum Standby {
     READY("standing by"),
     NO_WITNESS(
         "waiting to count as a witness. The authority's nodes must know of this agent, and the"
@@ -65,6 +65,14 @@ public final class Agent {
 
     Standby(String words) {
       this.words = words;
+    }
+
+    /** One that is no witness yet takes over all the same, since that keeps the store open. */
+    static Standby of(TakeoverTimer takeover, boolean witness) {
+      if (takeover.held()) {
+        return NO_HEARTBEAT;
+      }
+      return witness ? READY : NO_WITNESS;
     }
   }
 
@@ -243,7 +251,7 @@ public final class Agent {
     node.trouble().set("");
     try {
       while (!takeover.due(beat, silence(follower), System.nanoTime())) {
-        announce(readiness(follower));
+        announce(Standby.of(takeover, follower.isWitness()));
         rest(POLL);
         beat = store.lastBeat();
       }
@@ -251,14 +259,6 @@ public final class Agent {
       standby = null;
     }
     LOG.info("No agent is at work on the store, so {} takes over", node.config().name());
-  }
-
-  /** One that is no witness yet takes over all the same, since that keeps the store open. */
-  private Standby readiness(Participant follower) {
-    if (takeover.held()) {
-      return Standby.NO_HEARTBEAT;
-    }
-    return follower.isWitness() ? Standby.READY : Standby.NO_WITNESS;
   }
 
   private void announce(Standby now) {

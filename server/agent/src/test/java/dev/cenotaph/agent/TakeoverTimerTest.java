@@ -2,6 +2,7 @@ package dev.cenotaph.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.agent.Agent.Standby;
 import dev.cenotaph.protocol.config.Lease;
 import java.time.Duration;
 import java.util.Optional;
@@ -42,6 +43,20 @@ class TakeoverTimerTest {
 
     assertThat(due("8", 61_000)).isFalse();
     assertThat(due("8", 62_500)).isTrue();
+  }
+
+  @Test
+  void suchAnAgentSaysThatItStandsByOnlyAfterThatBeatAndAsAWitness() {
+    timer.holdUntilBeat();
+    due("7", 0);
+    due("7", 60_000);
+    assertThat(Standby.of(timer, /* witness= */ true).words)
+        .contains("a different server")
+        .doesNotContain("standing by");
+
+    due("8", 61_000);
+    assertThat(Standby.of(timer, /* witness= */ false).words).doesNotContain("standing by");
+    assertThat(Standby.of(timer, /* witness= */ true).words).isEqualTo("standing by");
   }
 
   private boolean due(String beat, long atMs) {

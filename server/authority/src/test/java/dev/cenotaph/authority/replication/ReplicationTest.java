@@ -2,6 +2,7 @@ package dev.cenotaph.authority.replication;
 
 import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
@@ -45,6 +46,32 @@ class ReplicationTest {
           .isEqualTo(cluster.read(1))
           .isEqualTo(cluster.read(2));
       assertThat(cluster.auditMachine(0).commands()).containsOnly("event");
+    }
+  }
+
+  /** A slow machine decides only how many run out of time, and so are sent again. */
+  @Test
+  void aBurstLosesNoConfirmedCommandAndMixesUpNoAnswers() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      List<CompletableFuture<ByteString>> answers =
+          IntStream.range(0, 300)
+              .mapToObj(i -> cluster.fence(i % 3).submit(ByteString.copyFromUtf8("c" + i)))
+              .toList();
+      for (int i = 0; i < answers.size(); i++) {
+        CompletableFuture<ByteString> answer = answers.get(i);
+        if (failure(answer) == Status.Code.OK) {
+          assertThat(answer.join().toStringUtf8()).isEqualTo("c" + i);
+        } else {
+          assertThatThrownBy(answer::join).hasMessageContaining("committed the command in time");
+          cluster.commit(i % 3, "c" + i);
+        }
+      }
+
+      assertThat(cluster.read(0))
+          .hasSize(301)
+          .isEqualTo(cluster.read(1))
+          .isEqualTo(cluster.read(2));
     }
   }
 

@@ -56,6 +56,9 @@ class SlowTransferTest {
         leader = cluster.leader();
         transferBesideABurst(cluster, leader);
       }
+      assertThat(offeredByTerm.asMap().values())
+          .as("the last turn's snapshots, since a transfer that always times out has no excuse")
+          .allSatisfy(indexes -> assertThat(indexes).hasSize(1));
       long sent = Collections.min(offeredByTerm.values());
 
       burst(cluster, leader);

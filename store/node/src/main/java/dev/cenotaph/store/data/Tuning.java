@@ -55,7 +55,10 @@ public record Tuning(
         leavesSlowDisk);
   }
 
-  /** The same, for copies that share one disk, where a hand-over would gain nothing. */
+  /**
+   * The same, for tests whose copies share one disk, where a hand-over would gain nothing. See
+   * journal/bugs/ci-races-store.md.
+   */
   public Tuning onOneDisk() {
     return new Tuning(
         segmentBytes,

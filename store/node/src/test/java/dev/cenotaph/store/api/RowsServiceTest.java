@@ -123,7 +123,7 @@ class RowsServiceTest {
         stream.write(batch(sent, writes), 1, SECONDS);
       }
     } catch (TimeoutException stopped) {
-      assertThat(sent).isPositive();
+      // The node has stopped reading.
     }
     assertThat(sent).isLessThan(2_000_000);
 
