@@ -7,6 +7,7 @@ import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.MemoryCluster;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -72,17 +73,38 @@ class SecondAgentTest {
     assertThat(holdWitnessedBy("ledger-0")).isCompleted();
   }
 
+  /** Unlike a second agent, it says that it serves before it is on the roll. */
+  @Test
+  void aSecondStoreWitnessesOnceItServes() {
+    declare("cache", "ledger");
+    start("cache");
+    run(40, NODE);
+    start("ledger");
+
+    CompletableFuture<?> hold = holdWitnessedBy("ledger-0");
+
+    KnownBug.expectedToFail("late-2", () -> assertThat(hold).isCompleted());
+    run(40, NODE, "ledger-0");
+    assertThat(holdWitnessedBy("ledger-0")).isCompleted();
+  }
+
   private void found(String... stores) {
+    declare(stores);
+    Stream.of(stores).forEach(this::start);
+  }
+
+  private void declare(String... stores) {
     var second = new NodeSpec(SECOND, "cache", 0, "", "", List.of(), "", "");
     var specs = Stream.of(stores).map(name -> AuthorityFixture.store(name, 1)).toList();
     cluster = new MemoryCluster(new ClusterMap("test", specs, List.of(second)), 3, loop, folder);
     cluster.open(NODE);
-    for (String store : stores) {
-      var request = AuthorityFixture.startRequest(store + "-0", 1, 0);
-      var started = cluster.members.get(0).node.participants().start(request);
-      loop.pass(Duration.ZERO);
-      assertThat(started).isCompleted();
-    }
+  }
+
+  private void start(String store) {
+    var request = AuthorityFixture.startRequest(store + "-0", 1, 0);
+    var started = cluster.members.get(0).node.participants().start(request);
+    loop.pass(Duration.ZERO);
+    assertThat(started).isCompleted();
   }
 
   /** Asks as an agent does that has no mark yet. */

@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.ScratchCopy;
@@ -16,6 +18,7 @@ import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +57,15 @@ class HaltTest {
   void theSameFailuresInAScratchCopyOnlySpoilIt(@TempDir Path folder) throws Exception {
     assertThat(outputOf(FailingScratch.class, folder, List.of(0)))
         .contains("Spoilt: Cannot flush", "Spoilt: Cannot sync the append log");
+  }
+
+  /** A node ends when its engine fails a write. */
+  @Test
+  void anEngineTakesWritesAfterAPurgeOfADamagedTable(@TempDir Path folder) throws Exception {
+    String output = outputOf(DamagedTable.class, folder, List.of(0));
+
+    assertThat(output).contains("The purge failed", "checksum mismatch");
+    KnownBug.expectedToFail("block-1", () -> assertThat(output).doesNotContain("The write failed"));
   }
 
   /** It may be killed for halting slowly. */
@@ -113,6 +125,38 @@ class HaltTest {
       Files.createSymbolicLink(
           data.resolve(String.format(Locale.ROOT, "%06d.sst", number)),
           data.resolve("no/such/folder"));
+    }
+  }
+
+  static final class DamagedTable {
+    private DamagedTable() {}
+
+    public static void main(String[] args) throws IOException {
+      Path data = Path.of(args[0]);
+      try (RowEngine engine = new KeyValueEngine(data)) {
+        engine.apply(List.of(put(1, "ann", 1, "key", "value")));
+        engine.flush();
+      }
+      for (Path file : FileTrees.walk(data)) {
+        if (file.toString().endsWith(".sst")) {
+          try (var table = new RandomAccessFile(file.toFile(), "rw")) {
+            table.writeInt(-1);
+          }
+        }
+      }
+      RowEngine engine = new KeyValueEngine(data);
+      try {
+        engine.purge(new Purge(1, tombstones(Map.of()), Throttle.NONE));
+      } catch (IOException e) {
+        System.out.println("The purge failed: " + e.getMessage());
+      }
+      try {
+        engine.apply(List.of(put(2, "bo", 1, "key", "value")));
+        engine.flush();
+      } catch (IOException e) {
+        System.out.println("The write failed: " + e.getMessage());
+      }
+      System.exit(0);
     }
   }
 

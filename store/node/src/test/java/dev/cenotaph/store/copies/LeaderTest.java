@@ -3,6 +3,7 @@ package dev.cenotaph.store.copies;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -50,11 +51,7 @@ class LeaderTest {
             log,
             (changes, through) -> completedFuture(null),
             new CopyLoops(loop, loop, loop, env));
-    var state = ShardState.newBuilder().setPrimary("a");
-    for (String node : List.of("a", "b", "c")) {
-      state.addInSync(process(node)).addCopiesBuilder().setNode(node);
-    }
-    leader.heard(state.build(), true);
+    leader.heard(stateWith("a", "b", "c"), true);
     answer("b");
     answer("c");
     for (int i = 0; i < 4; i++) {
@@ -96,13 +93,39 @@ class LeaderTest {
     assertThat(sentThrough).containsEntry("c", 5L);
   }
 
+  /** Its answers and the news of its end come on different connections. */
+  @Test
+  void aStoppedFollowersLateAnswerDoesNotBringItBack() {
+    pass(50);
+    answer("c");
+    leader.disconnected("c");
+    assertThat(leader.propose(stateWith("a", "b", "c")))
+        .containsExactly(process("a"), process("b"));
+    leader.heard(stateWith("a", "b"), true);
+
+    answer("c", Progress.newBuilder().setReady(true));
+    List<CopyProcess> proposed = leader.propose(stateWith("a", "b"));
+
+    KnownBug.expectedToFail("late-1", () -> assertThat(proposed).isNull());
+  }
+
+  private static ShardState stateWith(String... inSync) {
+    var state = ShardState.newBuilder().setPrimary("a");
+    List.of("a", "b", "c").forEach(node -> state.addCopiesBuilder().setNode(node));
+    List.of(inSync).forEach(node -> state.addInSync(process(node)));
+    return state.build();
+  }
+
   private void sent(String node, CopyMessage message) {
     message.getDelivery().getFramesList().forEach(frame -> sentThrough.put(node, frame.getLast()));
   }
 
   private void answer(String node) {
-    var progress =
-        Progress.newBuilder().setStream(1).setEntered(true).setEnd(sentThrough.get(node));
+    answer(node, Progress.newBuilder());
+  }
+
+  private void answer(String node, Progress.Builder progress) {
+    progress.setStream(1).setEntered(true).setEnd(sentThrough.get(node));
     leader.receive(
         CopyMessage.newBuilder().setEpoch(1).setFrom(process(node)).setProgress(progress).build());
   }
