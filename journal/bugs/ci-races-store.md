@@ -44,4 +44,4 @@ The 2 s now begin once the piece is stored. `ServedMarkTest` fails without that,
 - `SalvageTest` once ended its JVM with status 70. It did not in about 290 more runs of its tests, 75 of which stopped the node at a random moment, and reading found no cause.
 - `ReplicaTest.aReplicaBehindTheLogsStartSeedsItself` still fails if a connection on loopback takes 2 s, and a few of the client's tests if their first takes 2 or 3 s.
 - An engine that stands still for 5 s changes the primary under any test of three copies.
-- A primary can take a follower that has just stopped back into the set, for up to a second. If the primary stops in that second, the shard waits for its return, and loses nothing.
+- A primary can take a follower that has just stopped back into the set, for up to a second. If the primary stops in that second, the shard waits for its return, and loses nothing. That is [late-1](late-1-a-stopped-follower-is-taken-back.md).

@@ -18,4 +18,4 @@ only after an answer that does not say so. Until then it says that it is waiting
 With real processes, and the first agent killed as the second logged "is standing by", 4 erasures of 4 stayed unconfirmed before the fix, and none of 4 after it.
 
 **What remains.** The second process of any cluster joins the roll in the same way, be it a hub or a store's node, and says "serving" a few tenths of a second before that.
-If the only elector dies in that time, changes stay unconfirmed until it returns, or an operator writes it off and runs `hold confirm`. "Serving" is true of such a node, and must not wait for the roll, or a lost elector would keep its replacement from serving.
+If the only elector dies in that time, changes stay unconfirmed until it returns, or an operator writes it off and runs `hold confirm`. "Serving" is true of such a node, and must not wait for the roll, or a lost elector would keep its replacement from serving. That is [late-2](late-2-a-second-process-serves-before-it-witnesses.md).
