@@ -44,3 +44,40 @@ A tool that reads the catalog and the folder therefore does the same in both his
 
 The example and the check of procedures used SeaweedFS's catalog, which reuses file names, and so gave up all other states. Both now use Iceberg's JDBC catalog behind its REST servlet, with the defaults.
 The check of procedures still sees SeaweedFS's catalog refused.
+
+## An independent check
+
+Reading the code gave five bugs. Each was reproduced, fixed, and has a test in `RestoredCatalogTest`.
+
+| Bug | Rule now |
+|---|---|
+| **A loss.** A missing manifest list was taken for its writer's word. But a newer state that only made a tag shares its last snapshot with the restored one. If that was a branch's and the owners expired it, a round deleted the files of the newer state's `main`. | A missing list disowns a state only if the list of its `main` is gone too, or its parent shows that it added that snapshot. So a failed commit to a branch costs a question once `delete-after-commit` has removed its parent. |
+| **A false "clean", until the next round.** A state with the same seal was put back. It had a late job's rows, whose snapshot had expired. The count between rounds passed over their file, since it had counted that sequence number in the other history. | A new snapshot whose parent expired unseen makes the hub count the whole table. |
+| The fault named the latest other state, but its advice gave up every earlier one too. A routine lost race could so hide a restore. | It says how many more go, and names the earliest. |
+| A restore undid an import from outside the folder. The fault then blamed the present table, named no way on, and stopped its rounds. | Such a state is asked about like any other. |
+| A compressed metadata file that the catalog never finished faulted the store with `EOFException`. | It is passed over, like a plain one. |
+
+Each of these events was tried at each of a round's five commits, with and without `delete-after-commit`. In all 50 runs the live rows equalled the twin's, and the table ended with no erased row in any file.
+
+| Event | Questions |
+|---|--:|
+| The commit lands, and its answer is a 500. | 0 |
+| It loses a race, and the hub cannot leave its note. | 1 |
+| It loses a race, and the note is deleted. | 1 |
+| The catalog is restored, a round runs, and the newer state is put back. | 1 |
+| A round is under way on a restored catalog when the newer state is put back. | 0 or 1 |
+
+Real engines then appended all through six rounds, on local files and Iceberg's REST handlers, on a busy machine. The owners compacted and expired between rounds. The rows always equalled a list of the acknowledged appends.
+
+| Writers | Appends | Refused | Failed commits' metadata files | Rounds that asked |
+|---|--:|--:|--:|--:|
+| Three of Spark | 88 | 0 | 7 | 0 of 2 |
+| Three of PyIceberg | 207 | 49 | 3 | 2 of 2 |
+| Two of each | 219 | 60 | 9 | 2 of 2 |
+
+So **a table whose PyIceberg writers race asks in nearly every round.** One answer was always enough, although the writers went on, since a commit that fails after the expiry needs no file that is due to go.
+
+The argument for case 3 holds: the two histories differ only where a hub has no reason or right to look. Asking whenever the folder has unnamed data files would still miss a move with no write, and would ask in every round of a busy table.
+It reaches a little further than the manual said. No snapshot names a hub's note of a move, so the owners' orphan clean-up removes it, and the move is then unseen again. That was read from the code, and not run.
+
+`TestCatalog` answered Spark's request for a namespace with a 500, which Spark retried with long pauses. A first `CREATE TABLE` had not ended after three minutes. It now answers.

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * The independent count of erased rows, in every file of every snapshot. It takes nothing from a
@@ -64,7 +65,7 @@ final class Count {
     if (firstNew.isEmpty()) {
       return;
     }
-    long after = Math.min(through, firstNew.getAsLong() - 1);
+    long after = hasGap(table.current()) ? -1 : Math.min(through, firstNew.getAsLong() - 1);
     Set<Long> snapshots =
         table.current().snapshots().stream()
             .map(Snapshot::snapshotId)
@@ -110,6 +111,17 @@ final class Count {
         return;
       }
     }
+  }
+
+  /**
+   * Whether a new snapshot's parent expired unseen. If the catalog was restored meanwhile, the
+   * files that it inherits may have sequence numbers that were counted in another history.
+   */
+  private boolean hasGap(TableMetadata state) {
+    return state.snapshots().stream()
+        .filter(one -> !snapshotsSeen.contains(one.snapshotId()) && !Seal.is(one))
+        .map(Snapshot::parentId)
+        .anyMatch(id -> id != null && !snapshotsSeen.contains(id) && state.snapshot(id) == null);
   }
 
   private Map<Job.Owner, Long> count(SealedTable table, ContentFile<?> file) throws IOException {

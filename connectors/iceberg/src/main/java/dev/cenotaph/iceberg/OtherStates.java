@@ -1,5 +1,7 @@
 package dev.cenotaph.iceberg;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
@@ -17,6 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of a table that did not lead to the catalog's present one. A restored catalog knows
@@ -106,16 +109,27 @@ final class OtherStates {
           "its metadata once left its folder, and the states that lie elsewhere may need files that are due to be deleted. If a restore undid the move, put the newer state back. Otherwise give them up by setting the table's property %s to %s"
               .formatted(ABANDONED, moved));
     }
-    for (TableMetadata state : lastOfEachLine(table, abandoned)) {
+    List<TableMetadata> ends = lastOfEachLine(table, abandoned);
+    for (int i = 0; i < ends.size(); i++) {
+      TableMetadata state = ends.get(i);
       if (mayNeed(state, going, table.io(), workers)) {
+        int earlier = ends.size() - i - 1;
         throw new Tidy.Needed(
-            "its other state %s needs files that are due to be deleted. A restore or a failed commit left it. Put it back, or give it up by setting the table's property %s to %s"
+            "its other state %s needs files that are due to be deleted. A restore or a failed commit left it. Put it back, or give it up by setting the table's property %s to %s%s"
                 .formatted(
-                    TableFiles.nameOf(state.metadataFileLocation()),
+                    nameOf(state),
                     ABANDONED,
-                    state.lastUpdatedMillis()));
+                    state.lastUpdatedMillis(),
+                    earlier == 0
+                        ? ""
+                        : ". That gives up %s more, back to %s"
+                            .formatted(earlier, nameOf(ends.get(ends.size() - 1)))));
       }
     }
+  }
+
+  private static String nameOf(TableMetadata state) {
+    return TableFiles.nameOf(state.metadataFileLocation());
   }
 
   /** The other lines' last states, if they were written after a time, the latest first. */
@@ -162,10 +176,31 @@ final class OtherStates {
 
   /** After a failure, Java's writers delete the snapshot's manifest list, and a hub marks it. */
   private static boolean isDisowned(TableMetadata state, TableFiles io) {
-    return state.snapshots().stream()
-        .max(Comparator.comparingLong(Snapshot::sequenceNumber))
-        .map(Snapshot::manifestListLocation)
-        .filter(list -> !io.newInputFile(list).exists() || io.newInputFile(list + REFUSED).exists())
+    Snapshot last =
+        state.snapshots().stream()
+            .max(Comparator.comparingLong(Snapshot::sequenceNumber))
+            .orElse(null);
+    if (last == null || !io.owns(io.spelling(last.manifestListLocation()))) {
+      return false;
+    }
+    if (io.newInputFile(last.manifestListLocation() + REFUSED).exists()) {
+      return true;
+    }
+    // An expiry deletes lists too, and may have left this state's main whole.
+    return isGone(last, io) && (isGone(state.currentSnapshot(), io) || added(state, last, io));
+  }
+
+  private static boolean isGone(@Nullable Snapshot snapshot, TableFiles io) {
+    return snapshot != null
+        && io.owns(io.spelling(snapshot.manifestListLocation()))
+        && !io.newInputFile(snapshot.manifestListLocation()).exists();
+  }
+
+  private static boolean added(TableMetadata state, Snapshot snapshot, TableFiles io) {
+    return Streams.stream(MetadataFiles.before(state, io))
+        .findFirst()
+        .flatMap(parent -> MetadataFiles.read(io, parent))
+        .filter(parent -> parent.snapshot(snapshot.snapshotId()) == null)
         .isPresent();
   }
 
@@ -181,8 +216,9 @@ final class OtherStates {
       Listing listing = Listing.of(state, -1, io, workers);
       return !Collections.disjoint(files, listing.reachedFrom(listing.snapshots));
     } catch (IOException | RuntimeException e) {
-      // Its other snapshots may be whole.
-      if (TableFiles.isMissing(e)) {
+      // Its other snapshots may be whole, and its files may lie both here and elsewhere.
+      if (TableFiles.isMissing(e)
+          || Throwables.getCausalChain(e).stream().anyMatch(Uncovered.class::isInstance)) {
         return true;
       }
       throw e;

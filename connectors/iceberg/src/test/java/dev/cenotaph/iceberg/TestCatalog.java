@@ -125,6 +125,10 @@ final class TestCatalog extends BaseMetastoreCatalog {
     if (path.equals(List.of("v1", "config"))) {
       return ConfigResponse.builder().build();
     }
+    if (path.size() == 3) {
+      // Spark asks for this at each CREATE TABLE, and would retry an error for minutes.
+      return Map.of("namespace", namespace(path.get(2)).levels(), "properties", Map.of());
+    }
     if (path.size() < 5 && call.getRequestMethod().equals("GET")) {
       return list(path, call.getRequestURI().getQuery());
     }
