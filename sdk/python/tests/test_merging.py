@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import pytest
+from rig import PATIENCE_S, soon
 
 import cenotaph
 
@@ -49,7 +50,9 @@ class Handler(BaseHTTPRequestHandler):
 
 
 @pytest.fixture
-def hub() -> Iterator[Hub]:
+def hub(monkeypatch: pytest.MonkeyPatch) -> Iterator[Hub]:
+    # A call that hangs would otherwise be sent again, and counted twice.
+    monkeypatch.setattr("cenotaph._http._FIRST_PATIENCE_S", PATIENCE_S)
     with Hub() as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
@@ -57,26 +60,48 @@ def hub() -> Iterator[Hub]:
         server.shutdown()
 
 
-def test_calls_behind_a_slow_hub_share_a_request_and_get_their_own_verdicts(hub: Hub) -> None:
-    together = threading.Barrier(CALLERS)
+def hang_two_calls(hub: Hub, threads: ThreadPoolExecutor) -> list[Any]:
+    hung = []
+    for _ in range(2):
+        hung.append(threads.submit(hub.gate.judge, [("0", 1)]))
+        assert hub.arrived.acquire(timeout=PATIENCE_S)
+    return hung
+
+
+def test_calls_behind_a_slow_hub_share_a_request_and_get_their_own_verdicts(
+    hub: Hub, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # On a busy machine the callers would not all arrive within the usual wait.
+    monkeypatch.setattr("cenotaph._merging._LONGEST_WAIT_S", PATIENCE_S)
 
     def ask(n: int) -> None:
-        together.wait()
-        if n == 7:
-            with pytest.raises(cenotaph.Problem):
-                hub.gate.judge([("7", -1)])
-            return
         writes, reads = hub.gate.judge([(str(n), 1)] * (n % 3), [str(n)] * (n % 4))
         assert [(w.accepted, w.expected_generation) for w in writes] == [(n % 2 == 0, n)] * (n % 3)
         assert [read.generation for read in reads] == [n] * (n % 4)
 
     with ThreadPoolExecutor(CALLERS + 2) as threads:
-        hung = []
-        for _ in range(2):
-            hung.append(threads.submit(hub.gate.judge, [("0", 1)]))
-            assert hub.arrived.acquire(timeout=30)
-        list(threads.map(ask, range(1, CALLERS + 1)))
-        hub.released.set()
+        try:
+            hung = hang_two_calls(hub, threads)
+            asked = threads.map(ask, range(1, CALLERS + 1))
+            (lane,) = hub.gate._merging._lanes.values()
+            soon(lambda: lane.open and lane.open.callers == CALLERS)
+            with pytest.raises(cenotaph.Problem):
+                hub.gate.judge([("7", -1)])
+        finally:
+            hub.released.set()
+        list(asked)
         assert all(call.result()[0][0].accepted for call in hung)
 
-    assert len(hub.calls) < CALLERS / 2
+    # Those that hung, the malformed one, and one for all the others.
+    assert len(hub.calls) == 4
+
+
+def test_a_hub_that_hangs_holds_up_only_the_calls_that_it_has(hub: Hub) -> None:
+    with ThreadPoolExecutor(2) as threads:
+        try:
+            hung = hang_two_calls(hub, threads)
+            assert hub.gate.judge([("2", 1)])[0][0].accepted
+            assert not any(call.done() for call in hung)
+            assert len(hub.calls) == 3
+        finally:
+            hub.released.set()
