@@ -2,10 +2,11 @@ package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -18,9 +19,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,10 +50,9 @@ class LostCopyTest {
       assertThat(cluster.awaitComplete(before).at("/stores/ledger/rows_removed").asInt())
           .isEqualTo(2);
       assertThat(exported("bob")).hasSize(2);
+      aFollowerGivesNoPreview();
       String lost = soon().until(this::primary, NODES::contains);
-      List<String> others = new ArrayList<>(NODES);
-      others.remove(lost);
-      aFollowerGivesNoPreview(others.get(0));
+      List<String> others = allBut(lost);
 
       cluster.node(lost).kill();
       assertThat(exported("bob")).as("read during the takeover").hasSize(2);
@@ -106,18 +106,30 @@ class LostCopyTest {
     }
   }
 
-  private void aFollowerGivesNoPreview(String follower) throws IOException {
+  private static List<String> allBut(String node) {
+    return NODES.stream().filter(other -> !other.equals(node)).toList();
+  }
+
+  private void aFollowerGivesNoPreview() {
+    Optional<Throwable> refusal =
+        cluster.inOneEpoch(
+            "ledger", 0, primary -> Io.call(() -> refusalOfPreview(allBut(primary).get(0))));
+    assertThat(refusal.orElse(null))
+        .isInstanceOf(StatusRuntimeException.class)
+        .hasMessageContaining("primary");
+    assertThat(cluster.look("/v1/subjects/bob/preview").json().get("rows").asInt()).isEqualTo(2);
+  }
+
+  private Optional<Throwable> refusalOfPreview(String follower) throws IOException {
     NodeConfig config = cluster.layout.config("authority-0");
     ManagedChannel channel = Channels.peer(config, config.cluster().node(follower).rpc());
     CountRequest request = CountRequest.newBuilder().setSubject("bob").setPreview(true).build();
     try {
-      assertThatThrownBy(() -> RowsGrpc.newBlockingStub(channel).count(request))
-          .isInstanceOf(StatusRuntimeException.class)
-          .hasMessageContaining("primary");
+      return Optional.ofNullable(
+          catchThrowable(() -> RowsGrpc.newBlockingStub(channel).count(request)));
     } finally {
       channel.shutdownNow();
     }
-    assertThat(cluster.look("/v1/subjects/bob/preview").json().get("rows").asInt()).isEqualTo(2);
   }
 
   private String primary() {

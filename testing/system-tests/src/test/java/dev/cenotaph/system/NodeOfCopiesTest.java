@@ -21,9 +21,11 @@ import dev.cenotaph.system.TestCluster.Answer;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,20 +52,37 @@ class NodeOfCopiesTest {
     }
   }
 
+  private record Misdirected(String primary, List<Answer> answers, long rowsAfter) {}
+
   private void anyNodeNamesThePrimaryAndCounts() {
-    for (String subject : List.of(of(0), of(1))) {
-      String primary = write(NODES, subject, "first");
-      for (String node : NODES) {
-        cluster.awaitCount(node, subject, 1);
-        if (!node.equals(primary)) {
-          for (Answer answer :
-              List.of(cluster.put(node, subject, 1, "k"), cluster.rows(node, subject))) {
-            assertThat(answer.expect(421).text("primary"))
-                .isEqualTo(cluster.layout.spec(primary).http());
-          }
-        }
-      }
+    for (int shard : List.of(0, 1)) {
+      Iterator<String> unused = subjectsOf(shard).skip(1).iterator();
+      Misdirected seen =
+          cluster.inOneEpoch("ledger", shard, primary -> askFollowers(unused.next()));
+      assertThat(seen.answers())
+          .map(answer -> answer.expect(421).text("primary"))
+          .hasSize(4)
+          .containsOnly(cluster.layout.spec(seen.primary()).http());
+      assertThat(seen.rowsAfter()).isOne();
+      writeEverywhere(of(shard));
     }
+  }
+
+  private Misdirected askFollowers(String subject) {
+    String primary = writeEverywhere(subject);
+    List<Answer> answers =
+        allBut(primary).stream()
+            .flatMap(
+                node -> Stream.of(cluster.put(node, subject, 1, "k"), cluster.rows(node, subject)))
+            .toList();
+    return new Misdirected(primary, answers, cluster.firstCount(primary, subject));
+  }
+
+  /** Gives the node that took the subject's first row, once every node counts it. */
+  private String writeEverywhere(String subject) {
+    String primary = write(NODES, subject, "first");
+    NODES.forEach(node -> cluster.awaitCount(node, subject, 1));
+    return primary;
   }
 
   private void aRestoreCoversBothCopies() throws IOException {
@@ -83,7 +102,7 @@ class NodeOfCopiesTest {
     cluster.awaitCount("copy-0", of(1), 1);
     cluster.node(frozen).pause();
 
-    write(NODES.stream().filter(node -> !node.equals(frozen)).toList(), of(0), "third");
+    write(allBut(frozen), of(0), "third");
     cluster.awaitCount("copy-0", of(0), 3);
     cluster.node(frozen).resume();
     cluster.awaitCount(frozen, of(0), 3);
@@ -113,20 +132,20 @@ class NodeOfCopiesTest {
 
   /** Unless one node leads both shards, the second refusal is shipped from two spools. */
   private void refusalsOutliveTheNodeThatSpooledThem() throws IOException {
-    String doomed = write(NODES, of(0), "last");
-    String other = write(NODES, of(1), "last");
+    write(NODES, of(0), "last");
+    write(NODES, of(1), "last");
     List<String> authority = List.of("authority-0", "authority-1", "authority-2");
     authority.forEach(member -> cluster.node(member).kill());
-    var second = CompletableFuture.supplyAsync(() -> cluster.put(other, of(1), 7, "refused"));
-    cluster.put(doomed, of(0), 7, "refused").expect(503);
-    second.join().expect(503);
+    var second = CompletableFuture.supplyAsync(() -> refuser(of(1)));
+    String doomed = refuser(of(0));
+    String other = second.join();
     cluster.node(doomed).kill();
     FileTrees.delete(Layout.of(cluster.layout.config(doomed)).auditSpool());
     for (String member : authority) {
       cluster.node(member).start();
     }
 
-    for (String node : NODES.stream().filter(node -> !node.equals(doomed)).toList()) {
+    for (String node : allBut(doomed)) {
       soon()
           .until(
               () -> cluster.send(node, cluster.tokens.operator(), "GET", "/metrics", "").body(),
@@ -134,6 +153,18 @@ class NodeOfCopiesTest {
     }
     assertThat(refusedBy(of(0))).containsExactly(doomed);
     assertThat(refusedBy(of(1))).containsExactly(other);
+  }
+
+  /** Gives the primary, which is known for good only once the authority is down. */
+  private String refuser(String subject) {
+    for (String node : NODES) {
+      Answer answer = cluster.put(node, subject, 7, "refused");
+      if (answer.status() != 421) {
+        answer.expect(503);
+        return node;
+      }
+    }
+    throw new AssertionError("No node leads the shard of " + subject);
   }
 
   private List<String> refusedBy(String subject) {
@@ -156,11 +187,17 @@ class NodeOfCopiesTest {
             node -> !node.isEmpty());
   }
 
+  private static List<String> allBut(String node) {
+    return NODES.stream().filter(other -> !other.equals(node)).toList();
+  }
+
   private static String of(int shard) {
+    return subjectsOf(shard).findFirst().orElseThrow();
+  }
+
+  private static Stream<String> subjectsOf(int shard) {
     return IntStream.range(0, 100)
         .mapToObj(i -> "s" + i)
-        .filter(subject -> LEDGER.shardMap().shardOf(subject) == shard)
-        .findFirst()
-        .orElseThrow();
+        .filter(subject -> LEDGER.shardMap().shardOf(subject) == shard);
   }
 }

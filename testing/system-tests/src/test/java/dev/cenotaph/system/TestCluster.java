@@ -34,6 +34,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
@@ -217,6 +219,24 @@ final class TestCluster implements AutoCloseable {
                     .map(node -> put(node, subject, generation, key))
                     .filter(answer -> answer.status != 421)
                     .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /**
+   * Gives what was seen in a stretch in which a shard kept its epoch, and so its primary. The
+   * caller judges it afterwards, so a wrong answer is never asked for again.
+   */
+  <T> T inOneEpoch(String store, int shard, Function<String, T> seenUnderPrimary) {
+    Supplier<JsonNode> state = () -> look("/v1/shards?store=" + store).items().get(shard);
+    return soon()
+        .until(
+            () -> {
+              JsonNode before = state.get();
+              return Optional.ofNullable(before.path("primary").textValue())
+                  .map(seenUnderPrimary)
+                  .filter(seen -> state.get().get("epoch").equals(before.get("epoch")));
+            },
             Optional::isPresent)
         .orElseThrow();
   }
