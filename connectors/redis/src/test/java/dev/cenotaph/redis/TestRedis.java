@@ -36,8 +36,9 @@ public final class TestRedis implements AutoCloseable {
   private Process process;
 
   /**
-   * With {@code appendOnly} it syncs every write. Without, it keeps only what SAVE saves. Each
-   * option is one more line of its configuration.
+   * With {@code appendOnly} every write is in its log before the answer, and so outlives a {@link
+   * #crash}. It is not synced, since a disk that stalls for 2 s would fail the call. Without, it
+   * keeps only what SAVE saves. Each option is one more line of its configuration.
    */
   public TestRedis(Path folder, boolean appendOnly, String... options) throws IOException {
     this.options = List.of(options);
@@ -161,7 +162,7 @@ public final class TestRedis implements AutoCloseable {
         save ""
         rdbcompression no
         appendonly %s
-        appendfsync always
+        appendfsync no
         enable-debug-command local
         repl-diskless-sync-delay 0
         """,
