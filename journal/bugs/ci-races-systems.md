@@ -45,6 +45,5 @@ going without huge pages gained nothing, in one run each. Over 96% of the classe
 
 | Test | What would have to happen |
 |---|---|
-| `CleanStopTest` | The primary changes in the moment before it is stopped, or its last write takes over a second. An idle shard had no takeover in five minutes at a load of 300. |
-| `NodeOfCopiesTest`, `LostCopyTest` | The primary changes within about a second of being found. |
+| `CleanStopTest` | Its last write takes over a second. It, `NodeOfCopiesTest` and `LostCopyTest` [now allow for a change of primary](ci-races-stalls.md). An idle shard had no takeover in five minutes at a load of 300. |
 | `PutBackDiskTest.threeCopies…` | Three nodes take over 15 s to start again. They took 4 s on the crowded cores. |
