@@ -8,8 +8,8 @@ The tests below had not met the [stalling disk](ci-races-store.md), which holds 
 | `tools/cli` | 153 | 0 |
 | `sdk/java` | 83 | 0 |
 | `connectors/redis` | 110 | 1 |
-| Most classes of `store/engines` that have threads or waits | 108 | 0 |
-| 50 classes of `server/authority` | 384 | 0 |
+| The classes of `store/engines` that have threads or waits | 295 | 0 |
+| 68 classes of `server/authority` | 517 | 0 |
 | The TypeScript library | 40 | 0 |
 | The Python library, without check-service's tests | 91 | 0 |
 
