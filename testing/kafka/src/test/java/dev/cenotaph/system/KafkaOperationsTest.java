@@ -1,5 +1,6 @@
 package dev.cenotaph.system;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.system.KafkaStage.AGE;
 import static dev.cenotaph.system.KafkaStage.GROUP;
 import static dev.cenotaph.system.KafkaStage.LIMIT;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -189,6 +191,62 @@ class KafkaOperationsTest extends KafkaFixture {
 
     stage.commit(GROUP, "regrown", 1);
     soon().until(() -> stage.raw("regrown").equals(List.of("hal", "ida")));
+  }
+
+  @Test
+  void aGroupIsNotBlamedForATopicThatDoesNotNameIt() throws Exception {
+    stage.createTopic("named", 1);
+    stage.createTopic("unnamed", 1);
+    stage.lead("named", (stage.leaderOf("named") + 1) % Brokers.COUNT);
+    stage.commit(GROUP, "unnamed", 1000);
+    var topics = Map.of("named", Map.of("trim_after", List.of(GROUP)), "unnamed", Map.of());
+    stage.add(0, "named", "fenced", Json.MAPPER.valueToTree(settingsOf(topics)));
+    stage.send("named", 1, "oz");
+    stage.commit(GROUP, "named", 1);
+    stage.awaitPending(cluster.erase("oz"), "named", "waiting_for", "records of named-0");
+  }
+
+  /**
+   * Trimming begins only at the end, as if the rest had happened between two of the hub's looks.
+   */
+  @Test
+  void aCommitOfAReplacedLogSparesWhatItsConsumerWentBackFor() throws Exception {
+    String topic = topicWhoseConsumerWentBack("anew");
+    var topics = Map.of(topic, Map.of("trim_after", List.of(GROUP)));
+    HubFiles.write(cluster.layout, topic, settingsOf(topics));
+    String id = cluster.erase("some-other");
+    String waitingFor = "/stores/" + topic + "/waiting_for";
+    soon()
+        .until(
+            () ->
+                cluster.erasure(id).at(waitingFor).asText().contains(GROUP)
+                    || !stage.raw(topic).contains("pia"));
+
+    List<String> left = stage.raw(topic);
+    expectedToFail("kafka-6", () -> assertThat(left).containsExactly("pia", "quin", "rex"));
+  }
+
+  /** The commit is that of a consumer which has outlived an earlier topic of this name. */
+  private String topicWhoseConsumerWentBack(String topic) throws Exception {
+    KafkaGate gate = stage.join(topic, 1);
+    stage.commit(GROUP, topic, new OffsetAndMetadata(2, Optional.of(0), ""));
+    TopicPartition first = new TopicPartition(topic, 0);
+    try (var consumer = stage.consumer(Map.of("group.id", GROUP))) {
+      consumer.assign(List.of(first));
+      do {
+        consumer.commitSync(gate.poll(consumer, KafkaStage.POLL).nextOffsets());
+      } while (consumer.position(first) != 0);
+    }
+    stage.send(topic, 1, "pia", "quin", "rex");
+    var end = stage.brokers.admin.listOffsets(Map.of(first, OffsetSpec.latest()));
+    // The case needs the commit's epoch, and a busy machine can cost a leader its place.
+    boolean firstLeader = end.partitionResult(first).get().leaderEpoch().orElseThrow() == 0;
+    return firstLeader ? topic : topicWhoseConsumerWentBack(topic + "-again");
+  }
+
+  private Object settingsOf(Object topics) {
+    return Map.of(
+        "client", Map.of("bootstrap.servers", stage.brokers.addresses()), "topics", topics);
   }
 
   @Test

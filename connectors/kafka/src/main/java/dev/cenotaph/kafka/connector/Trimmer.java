@@ -64,7 +64,7 @@ final class Trimmer {
     logs.forEach(
         (partition, log) -> {
           long committed =
-              settings.trimAfter().getOrDefault(partition.topic(), List.of()).stream()
+              groupsOf(partition).stream()
                   .map(group -> commits.get(new Reader(group, partition)))
                   .mapToLong(commit -> commit == null ? 0 : log.reachOf(commit))
                   .min()
@@ -86,7 +86,7 @@ final class Trimmer {
     for (var commit : commits.entrySet()) {
       if (isHeldBack(commit.getValue(), requireNonNull(logs.get(commit.getKey().partition)))) {
         throw new StoreFailure(
-            "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed, and trimming goes on"
+            "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed. Repeat that as they catch up, until trimming goes on"
                 .formatted(commit.getKey().group, commit.getKey().partition));
       }
     }
@@ -103,6 +103,10 @@ final class Trimmer {
         && commit.offset() > Math.max(log.first(), log.reachOf(commit));
   }
 
+  private List<String> groupsOf(TopicPartition partition) {
+    return settings.trimAfter().getOrDefault(partition.topic(), List.of());
+  }
+
   private Map<Reader, OffsetAndMetadata> commits(Admin admin, Set<TopicPartition> partitions)
       throws StoreFailure, InterruptedException {
     Map<Reader, OffsetAndMetadata> commits = new HashMap<>();
@@ -113,7 +117,9 @@ final class Trimmer {
               "read the offsets of the group " + group)
           .forEach(
               (partition, commit) -> {
-                if (commit != null && partitions.contains(partition)) {
+                if (commit != null
+                    && partitions.contains(partition)
+                    && groupsOf(partition).contains(group)) {
                   commits.put(new Reader(group, partition), commit);
                 }
               });
