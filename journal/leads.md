@@ -51,6 +51,7 @@ Services, Kafka and Iceberg:
 - A Kafka erasure waits for every older record, even if its subject has none. A filter of subjects for each stretch of offsets could confirm most after seven minutes.
 - Kafka's `poll` waits for the gate between fetches, and keeps only about half of its ungated rate in batches of 5,000, and a fifth in batches of 500.
 - The TypeScript library could go back after a log is cut and name its epoch, which would [let trimming go on](bugs/kafka-5-trimmed-by-a-commit-with-no-epoch.md) after a change of leader. `Trimmer` could wait for unnamed groups that have live members.
+- Kafka's consumer misses a cut if the new leader's log is no shorter. Two unclean elections with no outage of 4 s might so [hide a returned record from the hub](bugs/kafka-6-trimmed-by-a-commit-of-a-replaced-log.md#found-by-reading-and-not-reproduced).
 - An agent's heartbeat shares its control connection. Under heavy load it stalled for 850 ms at a start, and the standby took over.
 - An Iceberg delete file is read once for each data file that is rewritten, and one table's long rewrite delays the others' counts. A lake does not count the rows that it removes.
 - A hub takes only a fixed bearer token for an Iceberg catalog, and replacing it makes the hub count every table again.
