@@ -220,7 +220,7 @@ class KafkaOperationsTest extends KafkaFixture {
         .until(
             () ->
                 cluster.erasure(id).at(waitingFor).asText().contains(GROUP)
-                    || !stage.raw(topic).contains("pia"));
+                    || !stage.offsets(topic, OffsetSpec.earliest()).containsValue(0L));
 
     List<String> left = stage.raw(topic);
     expectedToFail("kafka-6", () -> assertThat(left).containsExactly("pia", "quin", "rex"));
