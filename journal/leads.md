@@ -14,7 +14,6 @@ On a node with several copies, one of them [may sweep an erasure that was reques
 
 Seen once, and not traced:
 
-- The scripts for the old bugs services-5 and services-12 did not finish, and the 58 for PostgreSQL were not run.
 - A KafkaJS worker without `autoCommitThreshold: 1` holds erasures up behind an aborted job until its next one. The library cannot enforce that setting.
 - The first measured seconds decide `main.json`'s gate. On the disk at 200,000 writes/s they are slow while the disk's own syncs are quick.
 
@@ -28,7 +27,6 @@ The write path:
 - Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
 - A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it.
 - What a purge costs the tail has not been timed since [it was paced](requests-to-the-disk.md), and `restored-replica.json` has not been run with three copies and borrowed values. The servers' CPU is 15% higher than before these steps, and reads are slower.
-- A bad block in one of RocksDB's own files fails the merge that meets it, and the process then ended in one test. Whether the copy mends itself between such restarts was not tried.
 - `SalvageTest` once ended its JVM with status 70 on a loaded machine, and logged no cause. It passed the next 14 times.
 - JDK 25 without its ahead-of-time cache was no quicker in one run. The cache was not tried.
 - The bench excuses the failed writes of a shard with two copies down, and says nothing of them. Its report should count those too.
@@ -93,7 +91,6 @@ CI:
 From the testers of those fixes:
 
 - When the archive shows that the disks are old, the 503 names only `archive status` and `hold confirm`. It should say that the disks are old, and name `recover`.
-- The first node of a new cluster is its only elector until a few tenths of a second after a second hub or store node serves. If it dies by then, no change is confirmed while it is down. By reading: see [the second agent's case](bugs/second-agent-stood-by-too-early.md).
 - Removing an only store's second agent while the whole authority is down seems to leave the start waiting for `hold confirm`, since that agent is still an elector. By reading.
 - A deployed cluster with no archive, in which no store node has ever started, seems to need `hold confirm` after each whole restart, and says that its disks are empty. By reading.
 - By reading, a copy could raise a false `writes_lost`: it began an epoch that no other copy entered, a longer log then won, and a member that answers late gives it that log's mark before it has cut its own epoch off. `LostWrites.compareWithMembers` could wait until the copy follows a primary.
