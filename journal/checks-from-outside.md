@@ -115,8 +115,7 @@ Each script shows one old bug on real processes. These ran once on `79dfd63c`, a
 | services-5 | It passes. It takes six minutes, since each of its six tries waits out a paused hub. |
 | services-12 | It is out of date: its database has MySQL's own `sys_config`, which keeps an erasure partial until [it is listed](bugs/outer-16-forgotten-table.md). With that table in `impersonal` it passes. It needs MySQL's `mysqld` before MariaDB's on the path. |
 | pgapp-1 to 37, on PostgreSQL 15 | All pass. |
-| 18 of the 21 of pgops, on PostgreSQL 15 | They pass. |
-| pgops-18 | They were not run to their end. |
+| 19 of the 21 of pgops, on PostgreSQL 15 | They pass. |
 | pgops-5 | Its set-up is refused, and that refusal is [its fix](bugs/pgops-5-restore-undoes-a-rename.md). |
 | pgops-9 | It needs a build of 0.3.0 and was given 0.6.0, so its failed set-up shows nothing. |
 
