@@ -95,13 +95,61 @@ None of those three was timed by itself.
 
 ## What is left
 
-No run with these changes has held the gate. The warden's ranks and the options above came too late for a traced run, and the warden has still not been timed on and off with all else equal.
+The warden's ranks and the options above came too late for a traced run, and the warden has still not been timed on and off with all else equal.
 
-On the disk the first seconds are far worse, and that was not traced. One quiet run with all of this had a p99 of 413, 315, 150, 127 and 111 ms in its first five seconds, while the disk's own syncs took at most 11.
+On the disk the first seconds are far worse. One quiet run with all of this had a p99 of 413, 315, 150, 127 and 111 ms in its first five seconds, while the disk's own syncs took at most 11.
 It had only six idle cores. Every erasure also has each node sync its witness mark and its progress, so both the cores and the disk are suspects.
+
+## The first seconds, taken apart
+
+The measured time, the erasures and the bench's checks of them all began in the same instant. A throw-away bench began them 5 s apart, on the disk of a quiet machine, in one run at each rate. These are the p99 of that second, in ms.
+
+| What began | 25,000 writes/s | 100,000 writes/s | Classes that the store nodes loaded |
+|---|--:|--:|--:|
+| The measured time | 16 | 31, with a slow disk | Almost none |
+| Erasures | 18 | 56 | 150, and 400 more at the higher rate |
+| The bench's reads and exports of erased subjects | 17 | 20 | Almost none |
+| Its counts on every copy | 20 | 25 | 1,060 |
+| The large subject | 41 | 60 | 60 |
+| All but the last together, in another run | 41 | | 1,250 |
+
+So the bench's own first counts were most of the loading, and at the lower rate only the coincidence hurt. The bench now checks set-up's erasures in the same way during warm-up. Its erasures still start when warm-up ends.
+That change alone was not timed against the old bench. With it, the first second still had 42 to 56 ms in two quiet runs.
+
+### Where a slow write's time goes
+
+These are means of the slowest 5% of sampled writes, in ms, at 50,000 writes/s on the disk of a quiet machine. The last column is the busiest member's `frames` thread, in per cent of the time.
+
+| When | Client's beat | Barrier | Frame and own sync | Follower | Mark | Running, and waiting for a core |
+|---|--:|--:|--:|--:|--:|--:|
+| The first half second | 6 | 16 | 3 | 7 | 8 | 40, 24 |
+| Seconds 20 to 38 | 6 | 3 | 2 | 1 | 4 | 36, 8 |
+| The large subject's first 0.6 s | 8 | 14 | 2 | 6 | 15 | 35, 29 |
+
+The limit is one beat, two loopback round trips and one sync, which is about 9 ms at p99. The tail is the two trips to the authority, and not the log. A member's loop waited for a core although twelve were idle on average, because the beat wakes everything at once.
+When the host took seven cores, that loop ran for 17% of the time and waited for 78%, and the barrier alone took up to 170 ms.
+
+### Real-time priority, which was not kept
+
+A [script](alternatives/first-seconds-and-real-time.patch) changed the threads' scheduling every second, in turns within one run, with no large subject. Each figure is the p99 of the median turn, in ms. Compare only within a column. The first column's host was busy for a while.
+
+| Threads on the path | Disk, 100,000/s | Memory, 200,000/s | Disk, again | Memory, again |
+|---|--:|--:|--:|--:|
+| As they were | 27.3 | 17.3 | 27.4 | 21.4 |
+| `SCHED_RR` for the members' | 38.5 | 27.0 | | |
+| For the members' and the stores' | 33.8 | 19.2 | | |
+| For the generator's alone | | | 34.4 | 26.3 |
+| For all of them | 25.1 | 13.4 | 25.4 | 14.0 |
+| Nice -15 for the servers' | 34.5 | 16.8 | | |
+| Nice -15 and the short slice for all | | | 26.4 | 18.0 |
+| **The short slice for the generator's too** | | | 26.3 | 19.0 |
+
+Raising only some threads is worse than raising none, probably since they push aside the others on the same path. Raising all gains a third in memory and little on the disk.
+But over 40 real-time threads on 32 cores could starve heartbeats and collectors under overload, and that was not tested. So only the last row was built: the warden had left the generator's loops out.
 
 ## Wrong guesses
 
+- That the member's loop, which every write passes twice, would gain from going first by itself.
 - That one cold path blocks one thread for 100 ms.
 - That the large subject sets off checkpoints. Those in its second were timed ones.
 - That a cheaper way to compile was waiting among the options.

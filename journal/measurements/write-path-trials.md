@@ -86,6 +86,29 @@ These are whole runs of `0f6d63b1` for 60 s, on two machines, with no earlier bu
 Two of them are the first whole runs with three copies to pass every gate. The last 30 s of most runs are within it, so **the first seconds now decide the result**.
 The servers take 13.9 cores at 25,000 writes/s and 19.1 at 200,000, so the cost is mostly fixed: about 13 cores, and 30 CPU-s for each further million.
 
+Two more runs at 25,000/s, of `eaff67e8`, failed with 73 and 70 ms. The host took 1.3 cores in one and 0.1 in the other, and their first two seconds had 159 and 71, and 151 and 166 ms.
+
+## After two changes to the bench's own side
+
+The bench now [runs its checks during warm-up, and its loops have the short slice](../bad-seconds.md#the-first-seconds-taken-apart). The write path is the same, so **users gain nothing from the difference**.
+These are all the whole runs of that code, in order, on two machines. No earlier build ran beside them. "Waited" is the seconds that the machine's cores waited for the host's, set-up included.
+
+| | p50 | Worst store's p99 | The disk's own sync, p99 and longest | Complete p99 | CPU-s a million | Waited | Machine |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Disk, 50,000/s | 11.8 | 67.2 | 3.7, 15 | 321 | 322 | 60 | 1 |
+| Memory, 200,000/s | 9.9 | **21.8** | | 355 | 91 | 1 | 1 |
+| Disk, 25,000/s | 9.7 | **17.8** | 2.3, 9 | 196 | 537 | 3 | 1 |
+| Memory, 200,000/s | 10.8 | 44.8 | | 367 | 94 | 50 | 2 |
+| Disk, 50,000/s | 12.0 | 46.7 | 11, 196 | 426 | 317 | 7 | 2 |
+| Memory, 200,000/s | 9.8 | **24.2** | | 454 | 86 | 2 | 2 |
+| Disk, 50,000/s | 12.9 | 52.8 | 6.4, 15 | 339 | 341 | 54 | 2 |
+| Memory, 200,000/s | 10.7 | 34.9 | | 334 | 94 | 6 | 2 |
+| Disk, 50,000/s | 12.2 | 55.7 | 14, 392 | 455 | 321 | 3 | 2 |
+| Disk, 25,000/s | 10.2 | **22.4** | 3.2, 18 | 397 | 561 | 3 | 2 |
+| Disk, 25,000/s | 10.7 | **23.2** | 4.4, 12 | 236 | 601 | 14 | 2 |
+
+The runs in bold passed every gate. Replicas lagged by under 190 ms at p99 in all. Each run at 50,000/s met either a busy host or a disk that stood still for 0.2 s or more, and 25,000/s would probably have failed then too.
+
 ## What stands in the way
 
 1. **The floor.** With no disk and nine idle cores, a warm second's p99 is 18 to 29 ms. That is the clients' beat, the gaps between rounds, and waits for a core.
