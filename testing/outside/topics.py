@@ -10,6 +10,7 @@ import re
 import subprocess
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
@@ -155,12 +156,24 @@ class Jobs:
         self.generations[subject] += 1
         return subject
 
+    def _commits(self, consumer, places):
+        """A coordinator that has just been elected can miss that its log is replicated.
+
+        It then tells no consumer its commits until any group commits again
+        (journal/bugs/ci-races-kafka.md). All groups here have one coordinator.
+        """
+        with closing(Consumer({**self.client, "group.id": "wakers"})) as waker:
+            waker.commit(offsets=[TopicPartition(JOBS, 0, 0)], asynchronous=False)
+        return consumer.committed(places, 5)
+
     def _read(self, group, poll):
         """What `poll` gives between the group's place and the topic's present end."""
         own = {"group.id": group, "auto.offset.reset": "earliest", "fetch.wait.max.ms": 50}
         consumer = Consumer({**self.client, **own, "enable.auto.offset.store": False})
         places = [TopicPartition(JOBS, n) for n in range(self.partitions)]
-        commits = until_kafka_answers("the commits are read", lambda: consumer.committed(places, 5))
+        commits = until_kafka_answers(
+            "the commits are read", lambda: self._commits(consumer, places)
+        )
         consumer.assign(places)
         values = []
 

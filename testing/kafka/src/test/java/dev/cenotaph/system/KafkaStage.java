@@ -229,6 +229,7 @@ final class KafkaStage implements AutoCloseable {
   }
 
   List<String> work(String group, String topic) throws Exception {
+    wakeCoordinator(topic);
     Map<TopicPartition, Long> ends = offsets(topic, OffsetSpec.latest());
     KafkaGate gate = gate(topic);
     List<String> values = new ArrayList<>();
@@ -240,6 +241,15 @@ final class KafkaStage implements AutoCloseable {
       consumer.commitSync();
     }
     return values;
+  }
+
+  /**
+   * A coordinator that has just been elected can miss that its log is replicated. It then tells no
+   * consumer its commits until any group commits again (journal/bugs/ci-races-kafka.md). All groups
+   * here have one coordinator.
+   */
+  private void wakeCoordinator(String topic) {
+    commit("wakers", topic, 0);
   }
 
   /** Sets a group's place in the topic's first partition, with no leader's epoch. */
