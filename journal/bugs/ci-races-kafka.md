@@ -21,12 +21,27 @@ Those that were fixed were found by reading, or in the logs of runs that passed.
 
 The Python library's tests now run under a second leader, where the hub trims only by commits that name their epoch.
 
-## What is left
+## In Kafka: a new coordinator can miss that its log is replicated
 
-**`topics.py` failed once, apparently through a fault of Kafka 4.4 itself, and can fail so again.** After `crash_brokers`, a new confluent-kafka consumer could not read its group's commits for 180 s. No part of Cenotaph is in that call, and a send had just succeeded.
-The controllers' log shows that broker 1 led the offsets' partition with all three replicas in sync from about two seconds before the first try. It had been elected alone, as the last known leader, a second earlier.
-Three brokers alone, with no Cenotaph, did the same in 1 of 38 rounds of killing and starting them all. That client timed out for 25 s, and a fresh one then got `NOT_COORDINATOR`, so the group's coordinator had probably failed to load.
-`restoredDisksMakeTheErasureLapse…` also kills all brokers and then commits. The brokers keep no log in `topics.py`, which now prints Kafka's error. The next step is to repeat those rounds with the brokers' logs on, and to see whether a new leader for the offsets' partition ends it.
+`topics.py` failed once after `crash_brokers`, when a new consumer could not read its group's commits for 180 s. Three brokers with no Cenotaph did the same, and a fresh client got `NOT_COORDINATOR`.
+The first guess was that the coordinator had failed to load. With the brokers' logs on, it had loaded in 51 ms with no error, under a high watermark of 0.
+
+The cause is in Kafka 4.4.0's source. `CoordinatorLoaderImpl` reads the high watermark as it replays the offsets' partition. `CoordinatorRuntime` listens for changes only afterwards, and is not told the present value. A rise between the two is lost, and a restarted leader's watermark rises just then, as its followers return.
+The coordinator then takes its last records for unreplicated. A consumer's request for commits waits for them, and its timeout of five seconds is reported as `NOT_COORDINATOR`. The next write to that partition moves the watermark and ends it. Our workers are assigned their partitions and join no group, so nothing wrote. A search of Kafka's threads found no report of it.
+
+| Brokers alone, all killed and started | Restarts | Stuck | Mended at once by another group's commit |
+|---|--:|--:|--:|
+| Unchanged | 52 | 4 | 4 |
+| With a pause of four seconds after the replay | 6 | 5 | 5 |
+
+`topics.py` and `KafkaStage.work` now commit for a group of their own before a consumer reads its commits. The kills, limits and assertions are unchanged, and the example restarts no broker.
+The commit is made there, and not when the brokers are back, because any new leader of that partition can meet the race. A commit just before a broker stops would even make it likelier. A restart or an election was rejected as the cure, since each loads the coordinator again.
+
+As a stand-in, the loader was changed to lose the rise every time. Without the commit, `topics.py` then failed in the same way, and so did `KafkaFaultsTest.aLeadersDeath…`, which kills only one broker. With it, both passed (one run of each).
+
+The hub's own request does not wait, so a stuck coordinator gives it older commits or none. It then trims less, and an erasure stays partial until a group commits. By reading, and not reproduced: it could also go by a commit from before a reset of offsets, or forget one that it had seen past the end. Asking with `requireStable` would turn both into an error, and was not tried.
+
+## What is left
 
 A gated transaction, and the order of a send of over 10,000 records, still need the producer not to stall for the topic's five seconds. The TypeScript tests need their partition to keep its first leader, which it loses only if that broker is silent for nine seconds.
 
