@@ -207,23 +207,30 @@ class KafkaOperationsTest extends KafkaFixture {
   }
 
   /**
-   * Trimming begins only at the end, as if the rest had happened between two of the hub's looks.
+   * Trimming begins only at the end, so the hub has seen no more than one that has just started.
    */
   @Test
   void aCommitOfAReplacedLogSparesWhatItsConsumerWentBackFor() throws Exception {
     String topic = topicWhoseConsumerWentBack("anew");
+    List<String> sent = stage.raw(topic);
+    assertThat(sent).contains("pia", "quin", "rex");
     var topics = Map.of(topic, Map.of("trim_after", List.of(GROUP)));
     HubFiles.write(cluster.layout, topic, settingsOf(topics));
     String id = cluster.erase("some-other");
-    String waitingFor = "/stores/" + topic + "/waiting_for";
-    soon()
-        .until(
-            () ->
-                cluster.erasure(id).at(waitingFor).asText().contains(GROUP)
-                    || !stage.offsets(topic, OffsetSpec.earliest()).containsValue(0L));
 
-    List<String> left = stage.raw(topic);
-    expectedToFail("kafka-6", () -> assertThat(left).containsExactly("pia", "quin", "rex"));
+    record Look(boolean declined, List<String> left) {}
+    Look judged =
+        soon()
+            .until(
+                () -> new Look(declinesCommit(id, topic), stage.raw(topic)),
+                look -> look.declined() || !look.left().equals(sent));
+    expectedToFail("kafka-6", () -> assertThat(judged.left()).isEqualTo(sent));
+  }
+
+  /** A hub that could not read the commits names the group too, but no partition. */
+  private boolean declinesCommit(String erasure, String topic) {
+    String why = cluster.erasure(erasure).at("/stores/" + topic + "/waiting_for").asText();
+    return why.contains(GROUP) && why.contains(topic + "-0");
   }
 
   /** The commit is that of a consumer which has outlived an earlier topic of this name. */
