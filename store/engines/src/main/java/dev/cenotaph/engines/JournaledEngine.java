@@ -45,6 +45,7 @@ public final class JournaledEngine implements Engine, Closeable {
   private final Object resumePointLock = new Object();
   private volatile LogMarker marker;
   private volatile boolean sweepsToRedo;
+  private volatile Runnable onFailedSweep = () -> {};
 
   private JournaledEngine(
       Path folder, RowEngine rows, ResumePoint saved, StoredWrites.Bounds bounds)
@@ -134,6 +135,11 @@ public final class JournaledEngine implements Engine, Closeable {
     return sweepsToRedo;
   }
 
+  /** The listener runs on the engine loop, each time that the rows fail a sweep. */
+  public void onFailedSweep(Runnable listener) {
+    onFailedSweep = listener;
+  }
+
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
     return Swept.rows(step(targets, limit));
@@ -141,7 +147,13 @@ public final class JournaledEngine implements Engine, Closeable {
 
   @Override
   public List<Swept> step(List<Target> targets, int limit) throws IOException {
-    List<Swept> answers = rows.sweep(targets, limit);
+    List<Swept> answers;
+    try {
+      answers = rows.sweep(targets, limit);
+    } catch (IOException | UncheckedIOException e) {
+      onFailedSweep.run();
+      throw e;
+    }
     orHalt(JOURNAL_FAILED, () -> journal.add(targets));
     sweepsToRedo = true;
     return answers;

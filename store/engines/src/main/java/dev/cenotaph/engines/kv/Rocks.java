@@ -158,6 +158,8 @@ public final class Rocks implements AutoCloseable {
   }
 
   void purge(Purge purge, LongSupplier freeBytes) throws IOException {
+    // A rewrite that meets a bad block makes RocksDB fail every write until it is opened again.
+    check();
     call(
         () -> {
           for (Family family : families) {

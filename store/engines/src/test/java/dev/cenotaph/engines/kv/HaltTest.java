@@ -4,6 +4,8 @@ import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.tombstones;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FileTrees;
@@ -29,6 +31,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 
 class HaltTest {
   @Test
@@ -65,7 +69,52 @@ class HaltTest {
     String output = outputOf(DamagedTable.class, folder, List.of(0));
 
     assertThat(output).contains("The purge failed", "checksum mismatch");
-    KnownBug.expectedToFail("block-1", () -> assertThat(output).doesNotContain("The write failed"));
+    assertThat(output).doesNotContain("The write failed");
+  }
+
+  /** A merge on request stands in for one that RocksDB begins, so that nothing is waited for. */
+  @Test
+  void aTableTakesWritesAfterAMergeMeetsABadBlock(@TempDir Path folder) throws Exception {
+    var family = new Rocks.Family("rows", Rocks.Layout.STAGED);
+    try (var rocks = new Rocks(folder, List.of(family))) {
+      writeEntry(rocks, family);
+      rocks.flush();
+    }
+    damageTables(folder);
+    try (var rocks = new Rocks(folder, List.of(family));
+        var options = new CompactRangeOptions()) {
+      options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      Rocks.Work<Boolean> merge =
+          () -> {
+            rocks.table(family).compact(options);
+            return true;
+          };
+      assertThatThrownBy(() -> rocks.call(merge)).hasMessageContaining("checksum mismatch");
+
+      KnownBug.expectedToFail(
+          "block-1", () -> assertThatNoException().isThrownBy(() -> writeEntry(rocks, family)));
+    }
+  }
+
+  private static void writeEntry(Rocks rocks, Rocks.Family family) throws IOException {
+    rocks.call(
+        () -> {
+          try (Batch batch = rocks.newBatch()) {
+            batch.put(rocks.table(family), new byte[17]);
+            batch.write();
+          }
+          return true;
+        });
+  }
+
+  private static void damageTables(Path data) throws IOException {
+    for (Path file : FileTrees.walk(data)) {
+      if (file.toString().endsWith(".sst")) {
+        try (var table = new RandomAccessFile(file.toFile(), "rw")) {
+          table.writeInt(-1);
+        }
+      }
+    }
   }
 
   /** It may be killed for halting slowly. */
@@ -137,13 +186,7 @@ class HaltTest {
         engine.apply(List.of(put(1, "ann", 1, "key", "value")));
         engine.flush();
       }
-      for (Path file : FileTrees.walk(data)) {
-        if (file.toString().endsWith(".sst")) {
-          try (var table = new RandomAccessFile(file.toFile(), "rw")) {
-            table.writeInt(-1);
-          }
-        }
-      }
+      damageTables(data);
       RowEngine engine = new KeyValueEngine(data);
       try {
         engine.purge(new Purge(1, tombstones(Map.of()), Throttle.NONE));
@@ -207,14 +250,7 @@ class HaltTest {
     static void haltAfter(Runnable fault, String[] args) throws IOException {
       Rocks.Family rows = new Rocks.Family("rows", Rocks.Layout.STAGED);
       Rocks rocks = new Rocks(Path.of(args[0]), List.of(rows));
-      rocks.call(
-          () -> {
-            try (Batch batch = rocks.newBatch()) {
-              batch.put(rocks.table(rows), new byte[17]);
-              batch.write();
-            }
-            return true;
-          });
+      writeEntry(rocks, rows);
       Throttle halt =
           () -> {
             System.out.println("Compacting");

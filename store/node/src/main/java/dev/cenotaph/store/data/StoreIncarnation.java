@@ -88,6 +88,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     this.context = context;
     this.inbound = inbound;
     engine = context.openEngine();
+    engine.onFailedSweep(context.damage()::suspect);
     RowEngine rows = engine.rows();
     LogMarker marker = engine.marker();
     epochId = marker.logId();
