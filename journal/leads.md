@@ -10,8 +10,6 @@ They did not try the monthly report, TypeScript, or a recovery with a local fenc
 [Several changed tests are weaker](bugs/changed-tests-of-the-write-path.md) than they were. The change to `PostgresFailoverTest` came after that review.
 [The reading of the later changes](bugs/changed-tests-after-the-races.md) lists more, and ends with three leads about replicas, Kafka and Iceberg.
 
-On a node with several copies, one of them [may sweep an erasure that was requested just after a pause](bugs/ci-races-stalls.md#a-pause-may-come-too-late-for-a-node-with-several-copies).
-
 Seen once, and not traced:
 
 - A KafkaJS worker without `autoCommitThreshold: 1` holds erasures up behind an aborted job until its next one. The library cannot enforce that setting.

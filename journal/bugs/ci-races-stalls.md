@@ -36,6 +36,4 @@ The three system tests then passed with threads held, and again with the stallin
 
 ## A pause may come too late for a node with several copies
 
-This was found by reading, and has not been shown. A barrier's reply brings an operator's orders with its fences, so a copy learns of a pause no later than of an erasure that follows it.
-But `Barrier.catchUp` takes the fences that the node's other copies have fetched, and not their orders. A tick between that step and the copy's own reply could sweep an erasure that was requested just after the pause.
-Python's `test_a_withdrawn_confirmation_dates_no_answer` would then fail.
+This was found by reading, and is now [late-3](late-3-a-copy-sweeps-after-a-pause.md).

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.barrier.FetchTurn;
 import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.gate.GateMemory;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Directives;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,12 @@ class SharedFencesTest {
 
   @BeforeEach
   void start() {
+    start(folder, NoRows::new);
+  }
+
+  private void start(Path folder, Supplier<Engine> engines) {
+    links.clear();
+    copies.clear();
     original = new FenceLog(new FolderDisk(folder.resolve("a")), "test");
     var disk = new FolderDisk(folder.resolve("fences"));
     var fences = new FenceLog(disk, "test");
@@ -61,9 +71,8 @@ class SharedFencesTest {
               null,
               new NodeParts(
                   witness, fences.view(() -> {}), fetches, memory, orders, loop, () -> true));
-      NoRows none = new NoRows();
       var copy = new Identity("test", store, shard, "ledger-0");
-      copies.add(Participant.start(copy, Settings.DEFAULT, env, none, none));
+      copies.add(Participant.start(copy, Settings.DEFAULT, env, engines.get(), new NoRows()));
       links.add(link);
     }
     copies.forEach(Participant::open);
@@ -141,6 +150,42 @@ class SharedFencesTest {
     assertThat(copies.stream().mapToLong(Participant::heldBytes).sum())
         .isLessThanOrEqualTo(GATES_BYTES);
     assertThat(copies).allMatch(copy -> copy.heldBytes() >= GATES_BYTES / 2 / COPIES);
+  }
+
+  /** A copy takes the fences that another has fetched, but not the orders that came with them. */
+  @Test
+  void noCopySweepsAnErasureThatFollowsAPause() {
+    start(folder.resolve("sweeping"), EmptyEngine::new);
+    Directives pause = Directives.newBuilder().setVersion(1).setPaused(true).build();
+    links.forEach(link -> link.directives = pause);
+    ScriptedAuthority late = links.get(1);
+    late.holdsReplies = true;
+    for (int i = 1; i <= 100; i++) {
+      late.fence("s" + i);
+    }
+    links.forEach(link -> Arrays.fill(link.applied, original.position()));
+
+    loop.pass(Duration.ofSeconds(2));
+
+    assertThat(copies).allMatch(copy -> copy.status().fencePosition() == 100);
+    assertThat(links).allMatch(link -> link.equals(late) || link.confirmed.isEmpty());
+    KnownBug.expectedToFail("late-3", () -> assertThat(late.confirmed).isEqualTo(Positions.NONE));
+  }
+
+  /** Unlike {@link NoRows}, it gives its copy a saga. */
+  private static final class EmptyEngine implements Engine {
+    @Override
+    public long[] sweep(List<Target> targets, int limit) {
+      return new long[targets.size()];
+    }
+
+    @Override
+    public void commit(Positions progress) {}
+
+    @Override
+    public Positions progress() {
+      return Positions.NONE;
+    }
   }
 
   private void eraseBurst() {
