@@ -1,13 +1,32 @@
 # block-1: a bad block in a RocksDB table ends the node, again after each start
 
+A copy now mends itself if a purge or a sweep meets the block. The bug is still open if one of RocksDB's own merges meets it first.
+
 **Seen** on real processes. One bit was flipped in the only table file of a stopped follower of a key-value store with three copies, and a purge followed its start.
 The node exited within 7 s of each of three starts, and raised no `damaged_rows`. The other two copies took every write. With its data folder moved away it came back in sync, with all 50 rows of the damaged block.
 
-**Cause.** After a merge meets a bad block, RocksDB fails every write until it is opened again. The next checkpoint fails, which ends the process ("Cannot take a checkpoint").
-In the exit whose log we read, that was the checkpoint with which the copy closes its rows to replace them (`WritableCopy.replace`). So the mending that [the manual](../../docs/faults.md#built-in-stores) describes never ends.
-
 In another run the bad block held an erased subject's row. The sweep then failed, with `sweep_failing`, and no purge ran. The node lived, but had not mended itself after 45 s, and the erasure stayed partial.
 
-**Not tried.** An only copy, the other engines that use RocksDB, and a merge that no purge began. Rows that are about to be replaced may need no last checkpoint, which would be the first fix to try.
+**Cause.** After a merge meets a bad block, RocksDB fails every write until it is opened again. The next checkpoint or write to the engine then ends the process.
+In the exit whose log we read, that was the checkpoint with which the copy closes its rows to replace them (`WritableCopy.replace`). In the second run nothing had the rows read, since only a backup or a failed purge did that.
 
-**Test.** `HaltTest.anEngineTakesWritesAfterAPurgeOfADamagedTable` is expected to fail.
+## What is fixed
+
+| Case | Fix | Its test in `DamagedTableTest`, without the fix |
+|---|---|---|
+| A purge meets the block. | `Rocks.purge` first verifies the tables' checksums. It then fails before any rewrite, and RocksDB goes on taking writes while the copy is mended. | The process exited with 70. |
+| A sweep meets it. | A failed sweep has the rows read, as a failed purge does. | The copy was not mended in 60 s. |
+
+Both tests have three real copies in one process, with a scripted authority. The runs on separate processes were not repeated.
+
+The first idea was to skip the last checkpoint in `replace`. It was not built, because it helps only an idle shard: the copy follows while it fetches the backup, and any write that reaches RocksDB in that time would still end it.
+
+**Cost.** A purge reads its tables once more, and that reading is neither paced nor stopped by a clean stop, like a backup's. This was not timed.
+A purge that fails, as for lack of room, is tried again after 5 s, and reads the tables each time.
+
+## What is open
+
+A merge that RocksDB begins by itself has no such check, and is due again after each start. To mend that, a copy would have to note the damage before it exits, and then start with its merges off. Nobody has shown this case on a running node.
+Neither an only copy nor the other engines that use RocksDB were tried, though they share both fixes.
+
+**Test.** `HaltTest.aTableTakesWritesAfterAMergeMeetsABadBlock` is expected to fail.

@@ -51,3 +51,20 @@ These points come from reading alone.
   Leaving the wait out could keep it closed while both its primary and the authority are away, so that needs a test of its own.
 - **Kafka's stretch ends at the furthest commit, and a consumer can be further on.** Once retention has taken the stretch, the hub may trim records that such a KafkaJS consumer skipped, before their own retention ends.
 - **`OtherStates.isDisowned` looks only at a state's newest snapshot.** If a restore undid a commit that added none, such as a tag, and the owners then expire that snapshot, the state counts as disowned. Its older snapshots may still have been whole.
+
+## The changes after the runs under a stalling disk
+
+A model that had written none of them read the tests in `git diff f9993911 9ce87ca8` that are listed here. [Their reasons](ci-races-stalls.md) are beside this file.
+
+| Test | Verdict |
+|---|---|
+| `CleanStopTest` | The second staging is no retry of a failed hand-over. A node that does not ask, or asks after closing its ports, still leads by its log, and fails at once. The writer is checked in both stagings. One thing is looser: a stop that sometimes resigned without asking would be excused once. Today's stop has no such path. |
+| `LostCopyTest` | As strict. A follower that answers gives an empty refusal, which fails. Only a changed epoch has the question asked again, and an exception ends the test. |
+| `NodeOfCopiesTest` | As strict. It demands the same four answers, and now also that the refused writes left no row. A follower that answered 503 in the outage would fail the check of who refused. It can still fail if a takeover begins while the authority is down. |
+| `TestRedis` | As strict. The tests kill only the process, the log is still written before each answer, and the product does not read `appendfsync`. |
+| `test_merging.py` | Stricter, and its order is now set by events. The second test keeps the end of the wait covered. |
+| `RestoredCatalogTest` | The test gives each turn, and a hook makes the failed commit. No assertion depends on the order of two timestamps or on a random name. |
+| `LeaderTest` and `SecondAgentTest`, expected to fail | Both run in manual time on one thread, so they cannot pass by luck. The older tests in them kept their set-up and assertions. |
+| `HaltTest`, expected to fail | Its compaction was synchronous, so it could not pass by luck. That case is [now fixed](block-1-a-damaged-table-ends-the-node.md), and the test demands the right behaviour. The reader wrote the expected failure that took its place, so nobody else has read that one. |
+
+With random threads held still, and at a load above 100, the tests of `LeaderTest`, `SecondAgentTest` and `HaltTest`'s damaged tables passed 4 of 4 runs, `test_merging.py` 5 of 5, and `RestoredCatalogTest` its one run.
