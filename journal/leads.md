@@ -13,7 +13,7 @@ They did not try the monthly report, TypeScript, or a recovery with a local fenc
 Seen once, and not traced:
 
 - A KafkaJS worker without `autoCommitThreshold: 1` holds erasures up behind an aborted job until its next one. The library cannot enforce that setting.
-- The first measured seconds decide `main.json`'s gate. On the disk at 200,000 writes/s they are slow while the disk's own syncs are quick.
+- In `main.json`'s [worst seconds](bad-seconds.md#where-a-slow-writes-time-goes) a write waits for its two trips to the authority, whose loop waits for a core. The disk is also slow for a while after set-up.
 
 The write path:
 
@@ -24,7 +24,7 @@ The write path:
 - The disk's budget and the warden have not been timed on and off on a quiet host. In the budget's two runs the logs' median sync was slower.
 - Overlapping a log's syncs gained with a stand-in for a slow disk, but nothing on the real one. [One round of syncs](one-round-of-syncs.md) ends with further leads.
 - A key-value copy borrows only 2 GiB after each purge, so a run of 60 s flatters it.
-- What a purge costs the tail has not been timed since [it was paced](requests-to-the-disk.md), and `restored-replica.json` has not been run with three copies and borrowed values. The servers' CPU is 15% higher than before these steps, and reads are slower.
+- What a purge costs the tail has not been timed since [it was paced](requests-to-the-disk.md), nor since it reads its tables for damage first, which is not paced. With three copies, `restored-replica.json` has [passed only at 25,000 writes/s](measurements/write-path-trials.md#the-fault-workloads-at-25000-writess). The servers' CPU is 15% higher than before these steps, and reads are slower.
 - `SalvageTest` once ended its JVM with status 70 on a loaded machine, and logged no cause. It passed the next 14 times.
 - JDK 25 without its ahead-of-time cache was no quicker in one run. The cache was not tried.
 - The bench excuses the failed writes of a shard with two copies down, and says nothing of them. Its report should count those too.

@@ -109,6 +109,22 @@ These are all the whole runs of that code, in order, on two machines. No earlier
 
 The runs in bold passed every gate. Replicas lagged by under 190 ms at p99 in all. Each run at 50,000/s met either a busy host or a disk that stood still for 0.2 s or more, and 25,000/s would probably have failed then too.
 
+### The fault workloads at 25,000 writes/s
+
+These are single runs of `61d24b0e`, with three copies on the disk. None had a violation, a failed bystander write or an unfinished erasure. The first three ran on a busy host, so their times say little.
+
+| Workload | Write p99, ms | Longest wait in a fault, s | Longest recovery, s | Takeovers | Data at the end, GB | Cores that the host took |
+|---|--:|--:|--:|--:|--:|--:|
+| `machine-loss.json` | 1,668 | 4.5 | 44 | 7 | 6 | 11.4 |
+| `reshape.json` | 3,369 | 10.9 | 24 | 31 | 7 | 11.2 |
+| `restored-replica.json` | 1,680 | 2.6 | 75 | 0 | 40 | 5.2 |
+| `store-down.json` | 178 | 1.1 | 5.9 | 2 | 12 | 0 |
+| `queue-backlog.json` | 139 | 1.1 | 0.7 | 1 | 20 | 0 |
+| `authority-faults.json` | 50 | 0.2 | 6.8 | 0 | 6 | 0 |
+
+In `reshape.json` the last three faults cost no write any wait, so they probably came after the traffic had ended. Its 31 takeovers were not traced.
+At its own rate of 200,000 writes/s, `restored-replica.json` had not ended after seven minutes on a busy host, and the next run found the disk full. So **it still does not seem to fit** there with three copies.
+
 ## What stands in the way
 
 1. **The floor.** With no disk and nine idle cores, a warm second's p99 is 18 to 29 ms. That is the clients' beat, the gaps between rounds, and waits for a core.
