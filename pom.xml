@@ -52,7 +52,7 @@
 
   <properties>
     <!-- The release. The archive, the jars, the command and the nodes all take it from here. -->
-    <revision>0.6.0</revision>
+    <revision>0.7.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <formatter.version>1.28.0</formatter.version>

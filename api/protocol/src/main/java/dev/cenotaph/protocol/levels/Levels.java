@@ -13,7 +13,7 @@ public final class Levels {
    * The lowest level at which this release serves, which is the last release's newest. It opens the
    * data of any lower one, and the authority's first command then raises the cluster to this.
    */
-  public static final int OLDEST = 5;
+  public static final int OLDEST = 6;
 
   /** The level of release 0.5.0, for which whatever 0.4.0 would misread must wait. */
   public static final int OF_0_5 = 5;
@@ -21,8 +21,11 @@ public final class Levels {
   /** The level of release 0.6.0, for which whatever 0.5.0 would misread must wait. */
   public static final int OF_0_6 = 6;
 
+  /** The level of release 0.7.0, for which whatever 0.6.0 would misread must wait. */
+  public static final int OF_0_7 = 7;
+
   /** The first change after a release that its nodes would misread raises this by one. */
-  public static final int NEWEST = 6;
+  public static final int NEWEST = 7;
 
   public static final NodeRelease THIS_RELEASE =
       NodeRelease.newBuilder()
