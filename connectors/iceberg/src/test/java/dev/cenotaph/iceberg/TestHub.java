@@ -82,6 +82,16 @@ final class TestHub implements Job, AutoCloseable {
   }
 
   @Override
+  public void requireLeave() throws InterruptedException {
+    if (!open) {
+      throw new InterruptedException();
+    }
+    if (paused) {
+      throw new NoLeave("store resume");
+    }
+  }
+
+  @Override
   public boolean open() {
     return open;
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import java.util.stream.Stream;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
@@ -17,7 +18,6 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.CoveredTable;
 import dev.cenotaph.protocol.v1.Finding;
-import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectPreview;
 import dev.cenotaph.protocol.v1.Survey;
@@ -51,13 +51,17 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
           .mapToLong(owner -> found.getOrDefault(owner, 0L))
           .sum();
     }
+
+    boolean isRidOf(Erased one) {
+      return one.position() <= clean && rows(one.subject(), one.tombstone()) == 0;
+    }
   }
 
   private final Background background;
   private final Sweeper.Setting setting;
   private final Shift<Run> shift;
   private final Turns turns = new Turns();
-  private final Set<Long> calledOld = ConcurrentHashMap.newKeySet();
+  private final OldAnswers answers;
 
   /** The last erasure that the authority has on record as confirmed, or that may join those. */
   private final AtomicLong reached = new AtomicLong();
@@ -70,21 +74,34 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
   private volatile @Nullable StoreFailure failure;
   private volatile Survey lastSurvey = Survey.getDefaultInstance();
   private volatile long patrolledAt = System.nanoTime() - BETWEEN_FINDS_NANOS;
+  private volatile @Nullable BackgroundStore cleaned;
   private volatile boolean ended;
 
   BackgroundWork(Background background, Sweeper.Setting setting) {
     this.background = background;
     this.setting = setting;
+    answers = new OldAnswers(turns, setting);
     shift =
         new Shift<>(
             "clean-" + setting.listed().get().getName(),
             background,
             Run::new,
-            run -> run.store().clean(run),
+            this::clean,
             why -> {
               known = null;
               failure = why;
             });
+  }
+
+  /** An answer holds for one incarnation, so other settings, which may name other data, end it. */
+  @SuppressWarnings("ReferenceEquality") // A changed file gives another object.
+  private void clean(Run run) throws StoreFailure, InterruptedException {
+    if (cleaned != null && cleaned != run.store()) {
+      end();
+      return;
+    }
+    cleaned = run.store();
+    run.store().clean(run);
   }
 
   static StoreFailure cannotCount() {
@@ -116,7 +133,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
   @Override
   public boolean held() {
-    return true;
+    return !ended;
   }
 
   @Override
@@ -145,29 +162,16 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
   @Override
   public List<Swept> step(List<Target> targets, int limit) throws IOException {
-    Known now = current();
-    for (Target target : targets) {
-      if (now.owners.containsKey(target.subject())) {
-        settleUndated(Erased.of(target.subject(), setting.fences(), Long.MAX_VALUE), now);
-      }
-    }
+    settleUndated(targets.stream().map(Target::subject));
     return Collections.nCopies(targets.size(), Swept.done(0).uncounted());
   }
 
-  /** Rows of unknown age are never removed unasked. */
-  private void settleUndated(Erased one, Known now) throws IOException {
-    HostedStore listed = setting.listed().get();
-    long rows = now.rows(one.subject(), one.tombstone());
-    if (rows == 0 || !one.reopenedBefore(listed.getHosting())) {
-      return;
-    }
-    if (calledOld.contains(one.position()) || turns.mayDelete(one, setting)) {
-      calledOld.add(one.position());
-    } else if (Sweeper.names(listed.getDirectives().getNewRows(), one)) {
-      throw new StoreFailure(
-          "the subject's rows were called new. Give them generation " + (one.tombstone() + 1));
-    } else {
-      throw Sweeper.undated(listed.getHosting(), rows);
+  /** Rows of unknown age are never removed unasked, whether a sweep or the patrol has met them. */
+  private void settleUndated(Stream<String> subjects) throws IOException {
+    Known now = current();
+    for (String subject : subjects.filter(now.owners::containsKey).distinct().toList()) {
+      Erased one = Erased.of(subject, setting.fences(), Long.MAX_VALUE);
+      answers.settle(one, now.rows(subject, one.tombstone()));
     }
   }
 
@@ -273,7 +277,8 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
   /** The lapse stays until a report leaves the rows out. */
   @Override
-  public long remove(List<Row> rows) {
+  public long remove(List<Row> rows) throws IOException {
+    settleUndated(rows.stream().map(Row::subject));
     return 0;
   }
 
@@ -322,7 +327,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
     @Override
     boolean mayRemoveUndated(long erasure) {
-      return calledOld.contains(erasure);
+      return answers.allows(erasure);
     }
 
     @Override
@@ -337,10 +342,14 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
       reached.accumulateAndGet(clean, Math::max);
       // The faults come first, so that no confirmation passes between the two.
       lastSurvey = survey;
-      known =
+      Known now =
           new Known(
               clean, report.found(), Multimaps.index(report.found().keySet(), Owner::subject));
+      known = now;
       failure = null;
+      if (report.faults().isEmpty() && answers.useUp(now::isRidOf)) {
+        close();
+      }
     }
 
     private void noteLapses(Map<Owner, Long> found) {
@@ -361,12 +370,38 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
 
     @Override
     public long roundsAsked() {
-      return setting.listed().get().getDirectives().getRetries() + calledOld.size();
+      return setting.listed().get().getDirectives().getRetries() + answers.taken();
     }
 
     @Override
     public boolean paused() {
       return setting.listed().get().getDirectives().getPaused();
+    }
+
+    @Override
+    public void requireLeave() throws InterruptedException {
+      requireOpen();
+      try {
+        barrier();
+        if (paused()) {
+          throw new NoLeave("store resume");
+        }
+        if (!background.tenant().responsible()) {
+          throw new NoLeave("another hub to take over");
+        }
+        if (answers.anyRevoked()) {
+          close();
+        }
+      } catch (StoreFailure e) {
+        throw new NoLeave("the hub to reach the authority");
+      }
+      requireOpen();
+    }
+
+    private void requireOpen() throws InterruptedException {
+      if (!open()) {
+        throw new InterruptedException();
+      }
     }
   }
 }

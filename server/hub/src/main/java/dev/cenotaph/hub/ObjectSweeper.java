@@ -107,7 +107,7 @@ final class ObjectSweeper implements StoreWork, RowScan {
               "the subject's objects were called new. Move them to its folder for generation "
                   + (one.tombstone() + 1)
                   + ", and remove the versions, delete markers and subfolders that stay behind")
-          : Sweeper.undated(listed.getHosting(), found);
+          : Sweeper.undated(one, listed.getHosting(), found);
     }
   }
 

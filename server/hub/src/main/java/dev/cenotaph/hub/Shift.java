@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import dev.cenotaph.hub.connector.Job;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.hub.connector.BackgroundStore;
 import dev.cenotaph.hub.connector.StoreFailure;
@@ -84,8 +85,8 @@ final class Shift<P extends Station> {
   private void work(P post) {
     try {
       task.run(post);
-    } catch (InterruptedException e) {
-      // That is how a rest ends the run.
+    } catch (InterruptedException | Job.NoLeave e) {
+      // That is how a rest, or a refusal of leave, ends the run.
     } catch (StoreFailure e) {
       if (post.open()) {
         failed.accept(e);

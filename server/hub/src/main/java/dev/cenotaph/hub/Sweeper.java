@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import dev.cenotaph.protocol.config.Hubs;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -221,7 +222,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
           && turns.refused(List.of(one)).isEmpty()) {
         kept.add(new GuardedStore.Target(one.subject(), one.tombstone() + 1));
       } else {
-        throw undated(hosting, requireNonNull(count).withKept());
+        throw undated(one, hosting, requireNonNull(count).withKept());
       }
     }
     erase(kept, 0);
@@ -396,13 +397,16 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     return count.generation() > subject.tombstone() ? 0 : count.rows();
   }
 
-  static StoreFailure undated(Hosting hosting, long rows) {
+  static StoreFailure undated(Erased one, Hosting hosting, long rows) {
+    String doubt =
+        one.reopenedBefore(hosting)
+            ? " before the store %s, and has %s rows there"
+                .formatted(hosting.hasRaisedAt() ? "was fenced" : "joined", rows)
+            : ", and has " + rows + " rows there whose age the store cannot tell";
     return new StoreFailure(
-        "the subject was reopened before the store "
-            + (hosting.hasRaisedAt() ? "was fenced" : "joined")
-            + ", and has "
-            + rows
-            + " rows there. Say whether they are old or new, with cenotaph store reopened-rows");
+        "the subject was reopened"
+            + doubt
+            + ". " + Hubs.ASKS_ABOUT_ROWS);
   }
 
   static boolean names(PositionSet erasures, Erased subject) {

@@ -79,12 +79,12 @@ final class Tenant {
 
   private volatile @Nullable String trouble;
   private volatile boolean sweeping;
+  private volatile boolean wanted;
 
   /** The incarnation that has the store. Null if there is none, or if it is blind. */
   private @Nullable Tenure tenure;
 
   private @Nullable GuestSaga saga;
-  private boolean wanted;
   private boolean stopping;
   private boolean calling;
   private int failures;
@@ -207,6 +207,11 @@ final class Tenant {
 
   boolean sweeping() {
     return sweeping;
+  }
+
+  /** Whether this hub is still the one to sweep the store. */
+  boolean responsible() {
+    return wanted;
   }
 
   Optional<String> trouble() {

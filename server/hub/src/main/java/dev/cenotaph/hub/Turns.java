@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the authority before a store does what cannot be taken back. The directory must keep a
  * subject's identifiers while another store needs them, and an answer of old or new may have been
- * given for other data. Engine loop only, except {@link #announce} and {@link #pauseFor}.
+ * given for other data. Engine loop only, except {@link #announce}, {@link #mayNotDelete}
+ * and {@link #pauseFor}.
  */
 final class Turns {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
@@ -71,7 +72,12 @@ final class Turns {
   /** Whether the reopened subject's rows, as they are now, have been called old. */
   boolean mayDelete(Erased one, Sweeper.Setting setting) throws IOException {
     return Sweeper.names(setting.listed().get().getDirectives().getOldRows(), one)
-        && announce(StoreCalls.newBuilder().addAsksToDelete(one.position())).isEmpty();
+        && mayNotDelete(List.of(one.position())).isEmpty();
+  }
+
+  /** Those of these erasures for which no answer of old stands. */
+  Set<Long> mayNotDelete(List<Long> positions) throws StoreFailure {
+    return announce(StoreCalls.newBuilder().addAllAsksToDelete(positions));
   }
 
   /** The positions of those whose kept rows must stay though they are due, as under a hold. */

@@ -20,6 +20,10 @@ public final class Hubs {
   /** How a store's error begins if the directory failed to give a subject's identifiers. */
   public static final String DIRECTORY_FAILED = "the directory gave no ";
 
+  /** How a store's error ends if it has rows of a reopened subject whose age it cannot tell. */
+  public static final String ASKS_ABOUT_ROWS =
+      "Say whether they are old or new, with cenotaph store reopened-rows";
+
   /** Of a store that a recovery knew only by a hub's file. No connector serves it. */
   public static final String UNKNOWN_KIND = "(unknown)";
 

@@ -1,5 +1,9 @@
 package dev.cenotaph.authority.hosting;
 
+import java.util.stream.LongStream;
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.config.Hubs;
+import dev.cenotaph.authority.progress.ProgressTable;
 import dev.cenotaph.authority.progress.NodeLedger;
 import dev.cenotaph.authority.progress.NodeState;
 import dev.cenotaph.authority.requests.People;
@@ -32,7 +36,7 @@ public record ReopenedRows(
     FenceLog log,
     DirectiveLedger orders,
     NodeLedger nodes,
-    Testimonies testimonies,
+    ProgressTable records,
     ControlLedger controls) {
   /** The answer is kept under the subject's latest erasure, and holds for its earlier ones too. */
   Outcome.Builder declare(HostingOrder order, Member copy, Intent intent) {
@@ -41,13 +45,11 @@ public record ReopenedRows(
     if (position < 1 || position > log.position()) {
       return FenceState.conflict("No erasure has this id");
     }
-    Hosting hosting = copy.store().getHosting();
     String subject = log.get(position).getSubject();
     long[] history = log.history(subject);
-    if (history.length % 2 == 1
-        || history[history.length - 1] > Math.max(hosting.getJoinedAt(), hosting.getRaisedAt())) {
+    if (history.length % 2 == 1 || !mayBeInDoubt(copy, history)) {
       return FenceState.conflict(
-          "Only a subject that was reopened before %s joined has rows of unknown age there"
+          "Only a subject that was reopened before %s joined has rows of unknown age there, unless the erasure's status asks about some"
               .formatted(order.getStore()));
     }
     long erasure = history[history.length - 2];
@@ -64,7 +66,7 @@ public record ReopenedRows(
       }
       long asker = asker(copy, erasure);
       boolean repeat = old == calledOld(copy).contains(erasure);
-      testimonies.edit(
+      testimonies().edit(
           copy.number(),
           erasure,
           next ->
@@ -85,6 +87,23 @@ public record ReopenedRows(
     return Outcome.newBuilder();
   }
 
+  /**
+   * Any store doubts the rows of a subject that was reopened before it joined. Whatever else a store
+   * doubts, it asks about in the erasure's error, and the question can be answered.
+   */
+  private boolean mayBeInDoubt(Member copy, long[] history) {
+    Hosting hosting = copy.store().getHosting();
+    long erasure = history[history.length - 2];
+    return history[history.length - 1] <= Math.max(hosting.getJoinedAt(), hosting.getRaisedAt())
+        || (controls.levels().saved().getLevel() >= Levels.OF_0_7
+            && (calledOld(copy).plus(calledNew(copy)).contains(erasure)
+                || LongStream.of(history).anyMatch(position -> asksAbout(copy, position))));
+  }
+
+  private boolean asksAbout(Member copy, long position) {
+    return records.totals(copy.number(), position).getLastError().contains(Hubs.ASKS_ABOUT_ROWS);
+  }
+
   /** Whether the store's present incarnation may keep the rows. */
   boolean letKeep(Member copy, long erasure) {
     return calledNew(copy).contains(erasure) && letAct(copy, erasure);
@@ -101,13 +120,13 @@ public record ReopenedRows(
   private boolean letAct(Member copy, long erasure) {
     boolean stands = answerStands(copy, erasure);
     if (stands) {
-      testimonies.edit(copy.number(), erasure, next -> next.setActingOnAnswer(true));
+      testimonies().edit(copy.number(), erasure, next -> next.setActingOnAnswer(true));
     }
     return stands;
   }
 
   private boolean answerStands(Member copy, long erasure) {
-    return testimonies.get(copy.number(), erasure).getAnswerHoldsIn() == sweeper(nodes.get(copy));
+    return testimonies().get(copy.number(), erasure).getAnswerHoldsIn() == sweeper(nodes.get(copy));
   }
 
   /** Uses up the answers that the store has acted on. */
@@ -115,7 +134,7 @@ public record ReopenedRows(
     calledNew(copy).plus(calledOld(copy)).intersect(verified).stream()
         .forEach(
             erasure ->
-                testimonies.edit(
+                testimonies().edit(
                     copy.number(),
                     erasure,
                     next -> next.clearAnswerHoldsIn().clearActingOnAnswer()));
@@ -137,7 +156,7 @@ public record ReopenedRows(
   private Optional<String> tooLate(Member copy, long erasure, boolean old) {
     boolean confirmed = nodes.get(copy).confirmed().contains(erasure);
     boolean calledOld = calledOld(copy).contains(erasure);
-    boolean acting = testimonies.get(copy.number(), erasure).getActingOnAnswer();
+    boolean acting = testimonies().get(copy.number(), erasure).getActingOnAnswer();
     String store = copy.store().getStore();
     if (old && !calledOld && (confirmed || acting)) {
       return Optional.of(
@@ -170,14 +189,14 @@ public record ReopenedRows(
         || (calledOld(copy).contains(erasure) && answerStands(copy, erasure))) {
       return Optional.empty();
     }
-    if (testimonies.get(copy.number(), erasure).getCalledOldAtMs() == 0) {
-      testimonies.edit(
+    if (testimonies().get(copy.number(), erasure).getCalledOldAtMs() == 0) {
+      testimonies().edit(
           copy.number(),
           erasure,
           next -> next.setCalledOldBy(intent.getBy()).setCalledOldAtMs(intent.getAtMs()));
       audit("reopened_rows_proposed", order, erasure, intent);
     }
-    Testimony first = testimonies.get(copy.number(), erasure);
+    Testimony first = testimonies().get(copy.number(), erasure);
     long dueAtMs = first.getCalledOldAtMs() + 1000L * policy.getGraceS();
     boolean early = policy.getGraceS() > 0 && intent.getAtMs() < dueAtMs;
     boolean alone =
@@ -205,6 +224,10 @@ public record ReopenedRows(
             .putDetails("erasure_id", events.erasureId(position))
             .putDetails("rows", order.hasOldRows() ? "old" : "new")
             .putDetails("reason", order.getReason()));
+  }
+
+  private Testimonies testimonies() {
+    return records.testimonies();
   }
 
   private Positions calledOld(Member copy) {

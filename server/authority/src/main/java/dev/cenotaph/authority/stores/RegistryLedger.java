@@ -256,6 +256,6 @@ public final class RegistryLedger {
   }
 
   private ReopenedRows reopenedRows() {
-    return new ReopenedRows(log, orders, nodes, records.testimonies(), controls);
+    return new ReopenedRows(log, orders, nodes, records, controls);
   }
 }

@@ -21,6 +21,10 @@ public interface Fences {
   /** The same, for an id in UTF-8. It makes no string unless the id may have a fence. */
   Fate of(byte[] bytes, int from, int length, long generation);
 
-  /** Whether an operator has said that the rows which this subject brought are all old. */
+  /**
+   * Whether an operator has called this reopened subject's rows old. Ask it of a row whose age the
+   * store cannot tell: a no puts the question to the operator. The hub ends the run when a yes ends,
+   * as it does once a report has none of the subject's rows.
+   */
   boolean calledOld(String subject);
 }

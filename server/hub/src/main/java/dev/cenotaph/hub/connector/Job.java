@@ -35,6 +35,15 @@ public interface Job extends Post {
     }
   }
 
+  /** The plan must be dropped. The message says what it waits for, as a report does. */
+  final class NoLeave extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public NoLeave(String waitingFor) {
+      super(waitingFor);
+    }
+  }
+
   /** Until a job's first report, nothing is confirmed. */
   void report(Report report);
 
@@ -51,6 +60,23 @@ public interface Job extends Post {
    */
   long roundsAsked();
 
-  /** Whether an operator has paused the store's sweeps. Nothing should be removed meanwhile. */
+  /**
+   * Whether the store's sweeps were paused when the hub last heard. It saves work that would get no
+   * leave, and never permits any.
+   */
   boolean paused();
+
+  /**
+   * Precedes each act that cannot be undone, such as a trim, an expiry or a file's deletion. Fix
+   * the plan first, call this, and then do exactly that plan, once. A hub that is frozen after the
+   * call then does nothing that the authority had not allowed.
+   *
+   * <p>It waits for a barrier that leaves after this call, and asks again about all rows that were
+   * called old. If such an answer has ended, so does the run.
+   *
+   * @throws NoLeave if the store is paused, the authority does not answer, or this hub no longer
+   *     sweeps the store
+   * @throws InterruptedException if the run must end
+   */
+  void requireLeave() throws InterruptedException;
 }
