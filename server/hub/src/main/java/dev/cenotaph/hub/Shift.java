@@ -1,8 +1,8 @@
 package dev.cenotaph.hub;
 
-import dev.cenotaph.hub.connector.Job;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.hub.connector.BackgroundStore;
+import dev.cenotaph.hub.connector.Job;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

@@ -1,6 +1,5 @@
 package dev.cenotaph.hub;
 
-import dev.cenotaph.protocol.config.Hubs;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,6 +19,7 @@ import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.PositionSet;
@@ -403,10 +403,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
             ? " before the store %s, and has %s rows there"
                 .formatted(hosting.hasRaisedAt() ? "was fenced" : "joined", rows)
             : ", and has " + rows + " rows there whose age the store cannot tell";
-    return new StoreFailure(
-        "the subject was reopened"
-            + doubt
-            + ". " + Hubs.ASKS_ABOUT_ROWS);
+    return new StoreFailure("the subject was reopened" + doubt + ". " + Hubs.ASKS_ABOUT_ROWS);
   }
 
   static boolean names(PositionSet erasures, Erased subject) {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the authority before a store does what cannot be taken back. The directory must keep a
  * subject's identifiers while another store needs them, and an answer of old or new may have been
- * given for other data. Engine loop only, except {@link #announce}, {@link #mayNotDelete}
- * and {@link #pauseFor}.
+ * given for other data. Engine loop only, except {@link #announce}, {@link #mayNotDelete} and
+ * {@link #pauseFor}.
  */
 final class Turns {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);

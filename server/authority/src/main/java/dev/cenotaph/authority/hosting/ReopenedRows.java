@@ -1,11 +1,8 @@
 package dev.cenotaph.authority.hosting;
 
-import java.util.stream.LongStream;
-import dev.cenotaph.protocol.levels.Levels;
-import dev.cenotaph.protocol.config.Hubs;
-import dev.cenotaph.authority.progress.ProgressTable;
 import dev.cenotaph.authority.progress.NodeLedger;
 import dev.cenotaph.authority.progress.NodeState;
+import dev.cenotaph.authority.progress.ProgressTable;
 import dev.cenotaph.authority.requests.People;
 import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.ControlLedger;
@@ -19,11 +16,14 @@ import dev.cenotaph.authority.stores.DirectiveLedger;
 import dev.cenotaph.authority.stores.Registry.Member;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.Hubs;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Testimony;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * Applies operators' answers about the rows that a reopened subject had when a store was fenced.
@@ -66,14 +66,15 @@ public record ReopenedRows(
       }
       long asker = asker(copy, erasure);
       boolean repeat = old == calledOld(copy).contains(erasure);
-      testimonies().edit(
-          copy.number(),
-          erasure,
-          next ->
-              next.setAnswerHoldsIn(asker)
-                  .setActingOnAnswer(repeat && next.getActingOnAnswer())
-                  .clearCalledOldBy()
-                  .clearCalledOldAtMs());
+      testimonies()
+          .edit(
+              copy.number(),
+              erasure,
+              next ->
+                  next.setAnswerHoldsIn(asker)
+                      .setActingOnAnswer(repeat && next.getActingOnAnswer())
+                      .clearCalledOldBy()
+                      .clearCalledOldAtMs());
     }
     Positions named = Positions.of(erasure);
     Positions gone = old ? named : Positions.NONE;
@@ -88,8 +89,8 @@ public record ReopenedRows(
   }
 
   /**
-   * Any store doubts the rows of a subject that was reopened before it joined. Whatever else a store
-   * doubts, it asks about in the erasure's error, and the question can be answered.
+   * Any store doubts the rows of a subject that was reopened before it joined. Whatever else a
+   * store doubts, it asks about in the erasure's error, and the question can be answered.
    */
   private boolean mayBeInDoubt(Member copy, long[] history) {
     Hosting hosting = copy.store().getHosting();
@@ -134,10 +135,11 @@ public record ReopenedRows(
     calledNew(copy).plus(calledOld(copy)).intersect(verified).stream()
         .forEach(
             erasure ->
-                testimonies().edit(
-                    copy.number(),
-                    erasure,
-                    next -> next.clearAnswerHoldsIn().clearActingOnAnswer()));
+                testimonies()
+                    .edit(
+                        copy.number(),
+                        erasure,
+                        next -> next.clearAnswerHoldsIn().clearActingOnAnswer()));
   }
 
   /** The incarnation that may act on an answer, or 0 if no rows wait for one. */
@@ -190,10 +192,11 @@ public record ReopenedRows(
       return Optional.empty();
     }
     if (testimonies().get(copy.number(), erasure).getCalledOldAtMs() == 0) {
-      testimonies().edit(
-          copy.number(),
-          erasure,
-          next -> next.setCalledOldBy(intent.getBy()).setCalledOldAtMs(intent.getAtMs()));
+      testimonies()
+          .edit(
+              copy.number(),
+              erasure,
+              next -> next.setCalledOldBy(intent.getBy()).setCalledOldAtMs(intent.getAtMs()));
       audit("reopened_rows_proposed", order, erasure, intent);
     }
     Testimony first = testimonies().get(copy.number(), erasure);

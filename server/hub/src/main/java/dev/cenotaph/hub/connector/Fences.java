@@ -23,8 +23,8 @@ public interface Fences {
 
   /**
    * Whether an operator has called this reopened subject's rows old. Ask it of a row whose age the
-   * store cannot tell: a no puts the question to the operator. The hub ends the run when a yes ends,
-   * as it does once a report has none of the subject's rows.
+   * store cannot tell: a no puts the question to the operator. The hub ends the run when a yes
+   * ends, as it does once a report has none of the subject's rows.
    */
   boolean calledOld(String subject);
 }
