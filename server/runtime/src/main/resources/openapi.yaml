@@ -680,7 +680,7 @@ paths:
         "201":
           description: In force
           content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
-        "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
+        "409": {$ref: "#/components/responses/Problem", description: "The subject is erased, and has no kept rows that a hold could save"}
         "503": {$ref: "#/components/responses/Problem", description: "It may be in force, but is not confirmed, as while most store nodes are down"}
         default: {$ref: "#/components/responses/Problem"}
     get:
@@ -2500,6 +2500,7 @@ components:
         late: {type: boolean, description: "The last store confirmed after the due date. Kept rows do not count."}
         batch_id: {type: [string, "null"], description: "For a request that has no tombstone"}
         hold_reasons: {type: array, items: {type: string}}
+        awaits_guards: {type: boolean, description: "Only if true: a service with a local fence lacks its guard, so it is not acknowledged"}
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
         reopened_at: {type: [string, "null"], format: date-time}
@@ -2631,7 +2632,8 @@ components:
         table: {type: string}
         rows: {type: integer}
         why: {type: string}
-        until: {type: [string, "null"], format: date-time}
+        until: {type: [string, "null"], format: date-time, description: "The rule's date for the last of them, or null if only their owner deletes them"}
+        held: {type: boolean, description: "Only if true: a legal hold keeps them beyond that date"}
     TablePreview:
       type: object
       required: [table, deleted, anonymized, kept, shared, why_kept, kept_until, blocking, why_blocking]
@@ -2708,6 +2710,7 @@ components:
         ended_at: {type: [string, "null"], format: date-time}
         started_erasure_id: {type: [string, "null"]}
         warnings: {type: array, items: {type: string, enum: [not_found, uncounted, other_spelling]}, description: "Only when it is placed, and no store showed a row of the subject"}
+        cautions: {type: array, items: {type: string}, description: "Only when it is placed: what it may not save, in sentences"}
         if_lifted:
           type: object
           description: "What lifting it would do now. Only when one hold that is in force is asked for."

@@ -36,12 +36,13 @@ public record CertificateWords(JsonNode certificate) {
     for (JsonNode kept : certificate.path("retained")) {
       cautions.add(
           say(
-              "The erasure is NOT complete: %s keeps %s %s of %s, hidden, until %s. Reason: %s",
+              "The erasure is NOT complete: %s keeps %s %s of %s until %s%s. Reason: %s",
               kept.path("store"),
               kept.path("rows"),
               kept.path("rows").asLong() == 1 ? "row" : "rows",
               kept.path("table"),
               kept.path("until").asText("its owner deletes them"),
+              beyondTheDate(kept),
               kept.path("why")));
     }
     for (JsonNode name : certificate.path("weaker_stores")) {
@@ -113,6 +114,11 @@ public record CertificateWords(JsonNode certificate) {
               reopened.path("by"), reopened.path("at").asText("an unknown time")));
     }
     return cautions;
+  }
+
+  /** What follows the date of one of an erasure's {@code retained}. */
+  public static String beyondTheDate(JsonNode kept) {
+    return kept.path("held").asBoolean() ? ", and beyond that while a legal hold lasts" : "";
   }
 
   private static String weaker(String name, JsonNode store) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
 import io.micrometer.core.instrument.Gauge;
@@ -54,17 +55,11 @@ final class StateMeters {
     all.gauge(
         "cenotaph.requests.held",
         "Requests that wait for a hold to end",
-        view ->
-            view.controls()
-                .holds()
-                .numbers()
-                .waiting()
-                .minus(view.controls().brakes().braked())
-                .size());
+        view -> ErasureState.held(view.controls()).size());
     all.gauge(
         "cenotaph.requests.waiting",
         "Requests that wait for a grace period or an approval",
-        view -> view.controls().brakes().braked().size());
+        view -> ErasureState.waiting(view.controls()).size());
     all.gauge(
         "cenotaph.batches.unapproved",
         "Batches of requests that wait for an approval",

@@ -1,5 +1,7 @@
 package dev.cenotaph.hub;
 
+import java.util.function.LongPredicate;
+import dev.cenotaph.hub.connector.Fences;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.participant.RowScan;
@@ -43,6 +45,19 @@ record Erased(String subject, long tombstone, long position, long reopenedAt) {
    */
   boolean reopenedBefore(Hosting store) {
     return reopenedAt != 0 && reopenedAt <= Math.max(store.getJoinedAt(), store.getRaisedAt());
+  }
+
+  /**
+   * What the subject's rows of a generation, or under a guard, are. Those in doubt stay, and keep the
+   * erasure partial until an operator has answered.
+   */
+  Fences.Fate fateOf(long generation, Hosting store, LongPredicate calledOld) {
+    if (generation > tombstone) {
+      return reopenedAt == 0 ? Fences.Fate.DISPUTED : Fences.Fate.LIVE;
+    }
+    return reopenedBefore(store) && !calledOld.test(position)
+        ? Fences.Fate.DISPUTED
+        : Fences.Fate.DEAD;
   }
 
   /**

@@ -39,10 +39,7 @@ record FenceView(FenceLog log, FencePoint point, Hosting hosting, LongPredicate 
     if (generation > tombstone) {
       return tombstone == history.length + 1 ? Fate.DISPUTED : Fate.LIVE;
     }
-    Erased latest = latest(subject);
-    return latest.reopenedBefore(hosting) && !calledOld.test(latest.position())
-        ? Fate.DISPUTED
-        : Fate.DEAD;
+    return latest(subject).fateOf(generation, hosting, calledOld);
   }
 
   @Override

@@ -98,7 +98,7 @@ final class Identifiers {
 
   static StoreFailure lost() {
     return new StoreFailure(
-        "the directory has lost identifiers, or gone back. Once it is whole, repeat cenotaph store add --directory. Or have the store's owner erase the person, and run cenotaph attest");
+        "the directory has lost identifiers, gone back, or been out of reach, which can hide that. Once it is whole, repeat cenotaph store add --directory. Or have the store's owner erase the person, and run cenotaph attest");
   }
 
   /** Replaces each identifier, in any of its usual encodings, with a star. */

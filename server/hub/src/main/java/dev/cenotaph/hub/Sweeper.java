@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import dev.cenotaph.hub.connector.Fences;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -206,7 +207,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     List<GuardedStore.Target> kept = new ArrayList<>();
     for (Erased one : all) {
       ReadableStore.Count count = brought.get(one.subject());
-      if (count != null && oldRows(one, count) == 0 && !keepsUndatedRows(one, count, listed)) {
+      if (count != null && oldRows(one, count) == 0 && !keepsUndatedRows(one, count)) {
         if (!one.before(hosting)) {
           // A hub may have admitted a write while the store was at a lower level.
           kept.add(new GuardedStore.Target(one.subject(), one.tombstone()));
@@ -288,13 +289,20 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     return count.generation() > one.tombstone() && !isNewer(one, count) ? List.of() : count.kept();
   }
 
-  /** An answer of old leaves kept rows where they are, and a later one of new overrules it. */
-  private boolean keepsUndatedRows(Erased one, ReadableStore.Count count, HostedStore listed)
-      throws StoreFailure {
-    return one.reopenedBefore(listed.getHosting())
+  private boolean keepsUndatedRows(Erased one, ReadableStore.Count count) throws StoreFailure {
+    return one.reopenedAt() != 0
         && !keptOf(one, count).isEmpty()
-        && (!store.calledOld().contains(one.position())
-            || names(listed.getDirectives().getNewRows(), one));
+        && fateOfKept(one, count) == Fences.Fate.DISPUTED;
+  }
+
+  /** An answer of old leaves kept rows until their date, and a later one of new overrules it. */
+  private Fences.Fate fateOfKept(Erased one, ReadableStore.Count count) throws StoreFailure {
+    HostedStore listed = setting.listed.get();
+    boolean calledOld =
+        one.reopenedAt() != 0
+            && store.calledOld().contains(one.position())
+            && !names(listed.getDirectives().getNewRows(), one);
+    return one.fateOf(count.generation(), listed.getHosting(), erasure -> calledOld);
   }
 
   /** Whether the guard shows a reopening that a recovery of the authority has forgotten. */
@@ -433,8 +441,8 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
       }
       List<ReadableStore.Kept> kept = keptOf(batch.get(i), counts.get(i));
       keptRows.counted(batch.get(i).position(), !kept.isEmpty());
-      // Nothing says that a reopened subject's kept rows are not its live ones.
-      expiries.counted(batch.get(i).position(), batch.get(i).reopenedAt() == 0 ? kept : List.of());
+      boolean dead = !kept.isEmpty() && fateOfKept(batch.get(i), counts.get(i)) == Fences.Fate.DEAD;
+      expiries.counted(batch.get(i).position(), dead ? kept : List.of());
     }
     return counts;
   }

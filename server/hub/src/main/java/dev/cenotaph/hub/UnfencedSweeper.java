@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -144,6 +145,7 @@ final class UnfencedSweeper implements StoreWork {
   private void sweepBatch(List<Erased> batch, int limit, Map<String, Long> removed)
       throws StoreFailure {
     StoreCalls.Builder unasked = StoreCalls.newBuilder();
+    StoreCalls.Builder opening = StoreCalls.newBuilder();
     Map<Long, UnfencedStore.Request> requests = new LinkedHashMap<>();
     batch.forEach(one -> unasked.addAllNotChecked(reopenedErasures(one.subject())));
     int reopened = unasked.getNotCheckedCount();
@@ -158,7 +160,7 @@ final class UnfencedSweeper implements StoreWork {
           unasked.addUnknownToDirectory(one.position());
         }
       } else {
-        requireNoHeldSharer(one, identifiers);
+        sharers(identifiers).ifPresent(live -> opening.putSharedWith(one.position(), live));
         requests.put(
             one.position(), new UnfencedStore.Request(one.subject(), one.tombstone(), identifiers));
       }
@@ -169,9 +171,13 @@ final class UnfencedSweeper implements StoreWork {
     if (!turns.announce(unasked).isEmpty()) {
       throw Identifiers.lost();
     }
-    requests
-        .keySet()
-        .removeAll(turns.announce(StoreCalls.newBuilder().addAllOpening(requests.keySet())));
+    Set<Long> spared = turns.announce(opening.addAllOpening(requests.keySet()));
+    requests.keySet().removeAll(spared);
+    if (spared.stream().anyMatch(opening::containsSharedWith)) {
+      turns.announce(StoreCalls.newBuilder().addAllEnded(requests.keySet()));
+      throw new StoreFailure(
+          "another subject with the same identifier is under a legal hold, or the holds are unconfirmed. The store is asked once that has ended, and the brakes have let that subject go");
+    }
     Iterator<UnfencedStore.Answer> answers = call(requests, limit).iterator();
     batch.forEach(one -> unfinished.remove(one.subject()));
     for (var request : requests.entrySet()) {
@@ -196,21 +202,14 @@ final class UnfencedSweeper implements StoreWork {
     }
   }
 
-  /** The store knows a person only by the identifiers, so it erases every subject that has them. */
-  private void requireNoHeldSharer(Erased one, Map<String, JsonNode> identifiers)
-      throws StoreFailure {
-    if (identifiers.isEmpty()) {
-      return;
-    }
+  /**
+   * The store knows a person only by the identifiers, so it erases every subject that has them. The
+   * call is announced with the live ones, so a hold on one either stops it or learns of it.
+   */
+  private Optional<String> sharers(Map<String, JsonNode> identifiers) throws StoreFailure {
     Set<String> live = Identifiers.holders(directory, identifiers);
     live.removeIf(other -> Generations.isTombstone(setting.fences().generation(other)));
-    if (!live.isEmpty()
-        && !turns
-            .announce(StoreCalls.newBuilder().putSharedWith(one.position(), String.join(" ", live)))
-            .isEmpty()) {
-      throw new StoreFailure(
-          "another subject with the same identifier is under a legal hold, or the holds are unconfirmed. The store is asked once that has ended, and the brakes have let that subject go");
-    }
+    return live.isEmpty() ? Optional.empty() : Optional.of(String.join(" ", live));
   }
 
   /** A counted store is not asked to delete the millions of earlier subjects that it never knew. */

@@ -80,6 +80,7 @@ record Change(
     if (format >= Format.STAMPED) {
       Replication.requireSameLinks(sql, change);
     }
+    KeepCheck.require(sql, change);
     return change;
   }
 

@@ -37,22 +37,40 @@ public final class Retention {
   /** The owners who count as erased from now, whatever the fences say, or null. */
   private final @Nullable String doomed;
 
-  /** Whether the answer decides that a row is changed, and not only that it is shown. */
-  private final boolean toChange;
+  /** What the answer is for. */
+  private enum Use {
+    CHANGE,
+    READ,
+    /** It gives the rules' own dates, whatever may be under a hold. */
+    DATE
+  }
 
-  private Retention(Schema schema, @Nullable String doomed, boolean toChange) {
-    this.toChange = toChange;
+  private final Use use;
+
+  private Retention(Schema schema, @Nullable String doomed, Use use) {
+    this.use = use;
     this.schema = schema;
     this.doomed = doomed;
   }
 
   public static Retention of(Schema schema) {
-    return new Retention(schema, null, true);
+    return new Retention(schema, null, Use.CHANGE);
   }
 
   /** For a preview. The argument is the SQL for an array of the owners that would be erased. */
   public static Retention ifErased(Schema schema, String owners) {
-    return new Retention(schema, owners, true);
+    return new Retention(schema, owners, Use.DATE);
+  }
+
+  /** The same rules, as if no erasure could be under a hold. */
+  public Retention withoutHolds() {
+    return new Retention(schema, doomed, Use.DATE);
+  }
+
+  /** That an erasure which keeps rows names the row by one of these links, and may be held. */
+  public static String mayBeHeld(List<Link> links, String row) {
+    return "cenotaph_private.unless_held('1900-01-01Z', %s, true) > now()"
+        .formatted(Owners.of(links, row));
   }
 
   /** When the row falls due, which may be in the past, or null if no rule keeps it. */
@@ -69,7 +87,7 @@ public final class Retention {
 
   /** The same for a read, and by the clock, however long ago the transaction began. */
   public String stillKept(PersonalTable table, String row) {
-    return new Retention(schema, doomed, false).dueAfter(table, row, "clock_timestamp()");
+    return new Retention(schema, doomed, Use.READ).dueAfter(table, row, "clock_timestamp()");
   }
 
   /** That a rule keeps the row, or did until it fell due. */
@@ -119,7 +137,10 @@ public final class Retention {
   private String ownDue(PersonalTable table, String row) {
     PostgresConfig.Keep keep = table.keep();
     if (keep == null) {
-      return "NULL::timestamptz";
+      // The rows that kept it may have been another subject's, and have gone on their date.
+      return use == Use.DATE || !mayKeep(table)
+          ? "NULL::timestamptz"
+          : "nullif(%s, '-infinity')".formatted(unlessHeld("'-infinity'", table, row));
     }
     List<String> starts = new ArrayList<>();
     if (keep.from() != null) {
@@ -135,9 +156,13 @@ public final class Retention {
     String due =
         "(least(greatest(coalesce(%s), '1900-01-01Z'), '8000-01-01Z') + %s::interval)"
             .formatted(String.join(", ", starts), Quote.text(keep.period()));
-    return doomed == null
-        ? "cenotaph_private.unless_held(%s, %s, %s)".formatted(due, Owners.of(table, row), toChange)
-        : due;
+    return use == Use.DATE ? due : unlessHeld(due, table, row);
+  }
+
+  /** Every erasure that the row names lists it as kept, so it waits for the word on each. */
+  private String unlessHeld(String due, PersonalTable table, String row) {
+    return "cenotaph_private.unless_held(%s, %s, %s)"
+        .formatted(due, Owners.of(table.links, row), use == Use.CHANGE);
   }
 
   private String descent(PersonalTable table, String row) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.sweep;
 
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
@@ -17,11 +18,21 @@ public final class Counts {
   private static final String LEFT =
       """
       SELECT w.n, count(*) - count(due), count(due),
-        ceil(extract(epoch FROM min(due)) * 1000)::bigint, ceil(extract(epoch FROM max(due)) * 1000)::bigint
-      FROM w, LATERAL (%s OFFSET 0) t GROUP BY w.n""";
+        ceil(extract(epoch FROM min(due)) * 1000)::bigint, ceil(extract(epoch FROM max(dates[2])) * 1000)::bigint
+      FROM w, LATERAL (%s OFFSET 0) t, LATERAL (SELECT dates[1] AS due) first GROUP BY w.n""";
 
   /** A row counts as kept only once it has been blanked. */
-  private static final String DUE = "CASE WHEN NOT %s THEN (%s)::timestamptz END AS due";
+  private static final String DUE = "CASE WHEN NOT %s THEN (%s)::timestamptz END";
+
+  /**
+   * When the agent must look at the row again, and its rule's own date. They differ only for a row
+   * that waits for the authority's word, which is looked at within minutes.
+   */
+  private static final String DATES =
+      """
+      (SELECT ARRAY[" due", CASE WHEN " due" < now() + '5 minutes'
+          THEN coalesce(%2$s, cenotaph_private.erased_at(%3$s, %4$s), " due") ELSE " due" END]
+        FROM (SELECT %1$s AS " due" OFFSET 0) " next") AS dates""";
 
   private Counts() {}
 
@@ -61,11 +72,7 @@ public final class Counts {
       OwnedRows.followIndexes(sql, table);
       targets.query(
           sql,
-          LEFT.formatted(
-              OwnedRows.named(
-                  table,
-                  parts,
-                  DUE.formatted(Blanks.owed(table, "t"), Fates.due(table, retention)))),
+          LEFT.formatted(OwnedRows.named(table, parts, dates(table, retention))),
           row -> {
             Finding.Builder finding = findings.get(row.getInt(1));
             if (row.getLong(3) > 0) {
@@ -82,6 +89,16 @@ public final class Counts {
     }
     Spellings.find(sql, schema, targets).forEach((n, id) -> findings.get(n).addStoredAs(id));
     return findings.stream().map(Finding.Builder::build).toList();
+  }
+
+  private static String dates(PersonalTable table, Retention retention) {
+    return retention.mayKeep(table)
+        ? DATES.formatted(
+            DUE.formatted(Blanks.owed(table, "t"), Fates.due(table, retention)),
+            retention.withoutHolds().due(table, "t"),
+            Owners.of(table, "t"),
+            table.id)
+        : "NULL::timestamptz[] AS dates";
   }
 
   private static long remnants(Sql sql, List<Table> parts) throws SQLException {

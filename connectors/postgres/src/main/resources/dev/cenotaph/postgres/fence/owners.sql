@@ -136,6 +136,7 @@ END $$;
 -- When a row of these owners may go, if its rule says "due". An erasure with a reminder may be under a legal hold, so
 -- its rows wait for the authority's word. A reminder of -T says that there was no hold at T, in epoch milliseconds.
 -- A row that waits is due at the agent's next question. Those times are on a grid, so that its owners' questions meet.
+-- A row with no date of its own is due at -infinity, and waits only for a reminder that is near enough to be on the grid.
 -- A restore can take the reminder. So a row also waits to be "changed" while an owner's erasure is one that the
 -- database may have lost (n = 0), and that has not been asked about since. That is no reason to show it.
 CREATE OR REPLACE FUNCTION cenotaph_private.unless_held(due timestamptz, owners text[], changed boolean) RETURNS timestamptz
@@ -148,7 +149,8 @@ BEGIN
   IF due_s > now_s OR NOT EXISTS (SELECT FROM unnest(owners) owner, LATERAL (SELECT e.* FROM cenotaph.erasure e
         WHERE e.subject = cenotaph_private.subject_of(owner) COLLATE "C" AND e.generation > cenotaph_private.generation_of(owner)
         OFFSET 0) e
-      WHERE (SELECT -due_ms FROM cenotaph.reminder r WHERE r.position = e.position) < greatest(due_s * 1000, 1)
+      WHERE (SELECT -due_ms FROM cenotaph.reminder r WHERE r.position = e.position
+          AND (isfinite(due) OR due_ms < (now_s + 300) * 1000)) < greatest(due_s * 1000, 1)
         OR changed AND e.n = 0 AND e.generation <= (SELECT f.generation FROM cenotaph.fence f WHERE f.subject = e.subject)) THEN
     RETURN due;
   END IF;

@@ -1,5 +1,10 @@
 package dev.cenotaph.participant.maintenance;
 
+import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Inspector;
+import java.util.OptionalLong;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.participant.calls.Worker;
@@ -18,7 +23,7 @@ final class Rechecks {
    * A count of a subject's rows. It is valid only if the subject is still at this generation, since
    * otherwise it may include new rows.
    */
-  private record Count(long rows, String subject, long generation) {}
+  private record Count(long rows, OptionalLong kept, String subject, long generation) {}
 
   private final MaintenanceContext context;
   private final Worker worker;
@@ -72,6 +77,7 @@ final class Rechecks {
                             Find.Finder.RECHECK,
                             () -> {});
                   }
+                  count.kept.ifPresent(result::setRowsKept);
                   answer(result.setRows(count.rows));
                 }),
         error ->
@@ -85,9 +91,19 @@ final class Rechecks {
     String subject = fences.get(position).getSubject();
     long generation = fences.generation(subject);
 
-    long rows = context.tools().verifier().recount(Sweep.targetAt(fences, position));
+    Target target = Sweep.targetAt(fences, position);
+    Inspector inspector = context.tools().surveyor().inspector();
+    Count count;
+    if (inspector != null && context.tools().engine().asRetaining().isPresent()) {
+      Finding found = inspector.inspect(List.of(target)).get(0);
+      long kept = found.getRetainedList().stream().mapToLong(Retained::getRows).sum();
+      count = new Count(found.getRows(), OptionalLong.of(kept), subject, generation);
+    } else {
+      long rows = context.tools().verifier().recount(target);
+      count = new Count(rows, OptionalLong.empty(), subject, generation);
+    }
     context.tools().surveyor().requireSound();
-    return new Count(rows, subject, generation);
+    return count;
   }
 
   private void answer(RecheckResult.Builder result) {

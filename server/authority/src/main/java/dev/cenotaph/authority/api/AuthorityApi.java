@@ -68,7 +68,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     new SubjectRoutes(authority).addTo(routes);
     Previews previews = new Previews(authority.controls(), stores);
     previews.addTo(routes);
-    new HoldRoutes(authority, previews).addTo(routes);
+    new HoldRoutes(authority, previews, stores).addTo(routes);
     new PolicyRoutes(config, authority.controls()).addTo(routes);
     new BatchRoutes(authority.controls()).addTo(routes);
     new TokenRoutes(config, authority.controls(), stores).addTo(routes);

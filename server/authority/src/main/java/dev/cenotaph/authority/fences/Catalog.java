@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.fences;
 
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.authority.hosting.Testimonies;
 import dev.cenotaph.authority.progress.Completion;
 import dev.cenotaph.authority.progress.Completion.Duty;
 import dev.cenotaph.authority.progress.ErasureHistories;
@@ -34,6 +36,8 @@ import java.util.function.Predicate;
  * an index, so a search reads only the entries that are left.
  */
 public final class Catalog {
+  private static final int MOST_SHARERS = 10_000;
+
   /** One erasure. */
   public record Entry(long id, String subject, long generation, Intent intent) {}
 
@@ -74,6 +78,20 @@ public final class Catalog {
     }
     int copy = completion.registry().copiesOf(known).present().get(0).number();
     return completion.records().testimonies().get(copy, position).getOpenCalls() > 0;
+  }
+
+  /** The stores that may yet erase this subject's rows along with another's, by an identifier. */
+  public List<String> callsUnderWayForSharers(String subject) {
+    Positions erasures = controls.records().find(Index.CALLS_BY_SHARER, subject, end, MOST_SHARERS);
+    Testimonies calls = completion.records().testimonies();
+    return completion.registry().copies().stream()
+        .filter(store -> store.store().getHosting().getNeedsCount() > 0)
+        .filter(
+            store ->
+                erasures.stream()
+                    .anyMatch(erasure -> calls.callUnderWay(store.present().get(0).number(), erasure)))
+        .map(store -> store.store().getStore())
+        .toList();
   }
 
   /** A subject's entries. */
@@ -150,16 +168,23 @@ public final class Catalog {
   }
 
   /** Whether it waits for no store. It may still be {@link #isRetained}. */
-  public boolean isComplete(Entry entry) {
-    return completion.isComplete(entry.id, entry.subject);
+  public boolean awaitsNoStore(Entry entry) {
+    return completion.awaitsNoStore(entry.id, entry.subject);
   }
 
-  /** Whether an erasure that waits for nothing is only settled. */
-  public boolean hasWeakerStore(long position) {
-    return completion.hasWeakerStore(position);
+  /** The state of its {@link #summary}, for one read of the table. */
+  public ErasureState stateOf(Entry entry) {
+    boolean pending = !awaitsNoStore(entry);
+    if (controls.level() < Levels.OF_0_7
+        && completion.registry().stores().stream().anyMatch(Registration::hasRetired)) {
+      // A retired store's kept rows are not in the count yet.
+      return ErasureState.of(summary(entry));
+    }
+    return ErasureState.of(
+        pending, weakened().contains(entry.id), !pending && isRetained(entry.id));
   }
 
-  /** The positions of the erasures that {@link #hasWeakerStore}, and of some reopenings. */
+  /** The positions of the erasures that have a weaker store, and of some reopenings. */
   public Positions weakened() {
     return completion.weakened();
   }
@@ -181,13 +206,17 @@ public final class Catalog {
    * When it first waited for no store, or 0 if it always has. Rows may have been kept by rule for
    * longer.
    */
-  public long settledAtMs(Entry entry) {
-    return settledAtMs(entry, completion.duties(entry.id, entry.subject));
+  public long firstAnsweredAtMs(Entry entry) {
+    return firstAnsweredAtMs(entry, completion.duties(entry.id, entry.subject));
   }
 
-  private long settledAtMs(Entry entry, List<Duty> duties) {
-    long atMs = completion.firstCompletedAtMs(duties);
-    // The stores' clocks may be behind the authority's.
+  private long firstAnsweredAtMs(Entry entry, List<Duty> duties) {
+    long atMs = completion.firstAnsweredAtMs(duties);
+    return noSoonerThanAsked(entry, atMs);
+  }
+
+  /** The stores' clocks may be behind the authority's. */
+  private static long noSoonerThanAsked(Entry entry, long atMs) {
     return atMs == 0 ? 0 : Math.max(atMs, entry.intent.getAtMs());
   }
 
@@ -210,7 +239,7 @@ public final class Catalog {
         Erasure.newBuilder()
             .setId(entry.id)
             .setRequestedAtMs(RequestTerms.undated(entry.intent) ? 0 : requestedAtMs(entry))
-            .setFirstAnsweredAtMs(settledAtMs(entry, duties))
+            .setFirstAnsweredAtMs(firstAnsweredAtMs(entry, duties))
             .addAllPendingStores(duties.stream().filter(Duty::pending).map(Duty::name).toList())
             .addAllWeakerStores(duties.stream().filter(Duty::weaker).map(Duty::name).toList());
     return new Outline(
@@ -239,8 +268,13 @@ public final class Catalog {
         erasure.putStores(duty.name(), completion.progress(duty));
       }
     }
-    long settledAtMs = begun.size() < duties.size() ? 0 : settledAtMs(entry, duties);
-    erasure.setFirstAnsweredAtMs(settledAtMs).setFirstCompletedAtMs(settledAtMs);
+    if (begun.size() == duties.size()) {
+      erasure.setFirstAnsweredAtMs(firstAnsweredAtMs(entry, duties));
+    }
+    if (erasure.getFirstAnsweredAtMs() != 0) {
+      erasure.setFirstCompletedAtMs(
+          noSoonerThanAsked(entry, completion.firstCompletedAtMs(duties)));
+    }
     return new Remainders(completion).describe(erasure, begun).build();
   }
 
@@ -305,7 +339,11 @@ public final class Catalog {
         .forEach(
             reopening ->
                 erasure.setReopenedAtMs(reopening.getAtMs()).setReopenedBy(reopening.getBy()));
-    return new Remainders(completion).summarise(erasure, duties);
+    new Remainders(completion).summarise(erasure, duties);
+    if (erasure.getRetainedCount() > 0 && !controls.holds().activeOn(entry.subject).isEmpty()) {
+      Remainders.markHeld(erasure);
+    }
+    return erasure;
   }
 
   /** Whether a store keeps rows of this erasure, which is only settled until they have gone. */

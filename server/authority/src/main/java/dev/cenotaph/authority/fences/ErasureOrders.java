@@ -73,7 +73,7 @@ public final class ErasureOrders {
           (order.getAwaitsLateStores() ? duties : completion.withoutLateStores(duties))
               .stream().filter(Duty::delaysReopening).map(Duty::name).toList();
       boolean repeatsLost =
-          storesAreClosed && (order.getRepeatsLost() || completion.firstCompletedAtMs(duties) != 0);
+          storesAreClosed && (order.getRepeatsLost() || completion.wasAnswered(duties));
       if (!pending.isEmpty() && !repeatsLost) {
         return conflict(
             "The erasure is not complete; it waits for "

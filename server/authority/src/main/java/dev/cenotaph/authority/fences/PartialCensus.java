@@ -110,7 +110,7 @@ public final class PartialCensus {
     Tally tally = Tally.NONE;
     long untilMs = Long.MAX_VALUE;
     for (Catalog.Entry entry : catalog.entries(under.anywhere())) {
-      if (under.byStores().contains(entry.id()) || !catalog.isComplete(entry)) {
+      if (under.byStores().contains(entry.id()) || !catalog.awaitsNoStore(entry)) {
         long dueAtMs = RequestTerms.dueAtMs(entry.intent());
         boolean atRisk = RequestTerms.atRisk(dueAtMs, nowMs);
         boolean overdue = dueAtMs < nowMs;

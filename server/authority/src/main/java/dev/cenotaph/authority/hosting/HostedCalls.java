@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.hosting;
 
+import dev.cenotaph.authority.state.ControlRecords.Index;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -59,7 +60,7 @@ public record HostedCalls(
           .filter(at -> !reopened.letDelete(copy, at))
           .forEach(spared::add);
       calls.getAsksToExpireList().stream()
-          .filter(at -> mustKeep(copy, at, atMs))
+          .filter(at -> mustKeep(at, atMs))
           .forEach(spared::add);
       calls.getNotCheckedList().stream()
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at, calls))
@@ -81,12 +82,26 @@ public record HostedCalls(
         if (strict) {
           dateCalls(copy, calls, spared);
         }
+        if (controls.levels().saved().getLevel() >= Levels.OF_0_7) {
+          noteSharers(calls, spared);
+        }
       }
     }
     if (strict && fresh) {
       reopened.confirmed(copy, Positions.from(receipt.getVerified()));
     }
     return spared;
+  }
+
+  /** A hold that follows can then say that it is too late for this store. */
+  private void noteSharers(StoreCalls calls, Set<Long> spared) {
+    for (long position : calls.getOpeningList()) {
+      if (!spared.contains(position) && calls.containsSharedWith(position)) {
+        for (String sharer : Splitter.on(' ').split(calls.getSharedWithOrThrow(position))) {
+          controls.records().index(Index.CALLS_BY_SHARER, sharer, position, position);
+        }
+      }
+    }
   }
 
   private void dateCalls(Member copy, StoreCalls calls, Set<Long> spared) {
@@ -126,11 +141,9 @@ public record HostedCalls(
     return StoreLevel.of(store) != StoreLevel.FENCED || store.getRaisedAt() > 0;
   }
 
-  /** Only a store with an agent can tell a reopened subject's kept rows from its new ones. */
-  private boolean mustKeep(Member copy, long position, long atMs) {
+  private boolean mustKeep(long position, long atMs) {
     return position < 1
         || position > log.position()
-        || (copy.store().hasHosting() && !stands(position))
         || isShielded(log.get(position).getSubject(), atMs);
   }
 

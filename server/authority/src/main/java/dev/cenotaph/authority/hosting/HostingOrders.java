@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.hosting;
 
+import dev.cenotaph.authority.progress.Shortfalls;
 import dev.cenotaph.authority.progress.NodeLedger;
 import dev.cenotaph.authority.progress.NodeState;
 import dev.cenotaph.authority.state.Events;
@@ -61,7 +62,7 @@ public record HostingOrders(
       store.getHostingBuilder().setLevel(level.text()).setRaisedAt(log.position()).clearNeeds();
       register.accept(store.build());
       noteLevel(store.getStore(), level, intent);
-      nodes.startOver(copy, "The store's level was raised from " + before.text(), intent.getAtMs());
+      nodes.startOver(copy, Shortfalls.RAISED + before.text(), intent.getAtMs());
     }
     return Outcome.newBuilder();
   }

@@ -55,7 +55,7 @@ public final class SettledCensus {
 
   private static long count(Catalog catalog, Positions weakened) {
     return catalog.entries(weakened).stream()
-        .filter(entry -> catalog.isComplete(entry) && !catalog.isRetained(entry.id()))
+        .filter(entry -> catalog.awaitsNoStore(entry) && !catalog.isRetained(entry.id()))
         .count();
   }
 }

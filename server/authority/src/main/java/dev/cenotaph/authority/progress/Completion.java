@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.progress;
 
+import dev.cenotaph.authority.progress.ResponsibleCopies.Gap;
 import com.google.common.base.Suppliers;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  * Any thread may call.
  */
 public final class Completion {
-  private static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = Long.MAX_VALUE;
 
   private final Registry registry;
   private final List<NodeState> nodes;
@@ -119,8 +120,8 @@ public final class Completion {
     return records;
   }
 
-  /** Whether the erasure is complete. It reads only memory, and never the table. */
-  public boolean isComplete(long position, String subject) {
+  /** Whether the erasure waits for no store. It reads only memory, and never the table. */
+  public boolean awaitsNoStore(long position, String subject) {
     for (int i = 0; i < registry.copies().size(); i++) {
       StoreCopies copies = registry.copies().get(i);
       if (!copies.store().hasRetired() && !stands(i, copies.shardOf(subject), position)) {
@@ -148,11 +149,6 @@ public final class Completion {
       }
     }
     return gained;
-  }
-
-  /** Whether an erasure that waits for no store has a {@link Duty#weaker} one. */
-  public boolean hasWeakerStore(long position) {
-    return weakened.get().contains(position);
   }
 
   /** The positions that some store below the level fenced has confirmed, or was retired after. */
@@ -191,7 +187,7 @@ public final class Completion {
       return false;
     }
     long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
-    return afterGaps(asked, endedAtMs) <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
+    return afterGaps(asked, Completion::withdrawals, endedAtMs) <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
   }
 
   private List<Stamp> findUndoings() {
@@ -221,16 +217,42 @@ public final class Completion {
   }
 
   /** The first time at which no store was pending, or 0 if there has been none. */
+  public long firstAnsweredAtMs(List<Duty> duties) {
+    return firstAtMs(duties, Completion::withdrawals, /* asLogged= */ false);
+  }
+
+  /** The first time at which no rows were kept either, and every store was fenced, or 0. */
   public long firstCompletedAtMs(List<Duty> duties) {
-    for (int stores = withoutLateStores(duties).size(); ; stores++) {
+    return firstAtMs(duties, Shortfalls::of, /* asLogged= */ false);
+  }
+
+  /** Decides commands, so it must go on giving what it has given for those that are logged. */
+  public boolean wasAnswered(List<Duty> duties) {
+    return firstAtMs(duties, Completion::withdrawals, /* asLogged= */ true) != 0;
+  }
+
+  private interface Gaps {
+    List<Gap> of(Duty duty, long beforeMs);
+  }
+
+  private static List<Gap> withdrawals(Duty duty, long beforeMs) {
+    return duty.copies.gaps(beforeMs);
+  }
+
+  /** It uses only stamps that are never overwritten, so a time that it has given stays. */
+  private long firstAtMs(List<Duty> duties, Gaps gaps, boolean asLogged) {
+    int early = withoutLateStores(duties).size();
+    for (int stores = early; ; stores++) {
       List<Duty> asked = duties.subList(0, stores);
       long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
-      long atMs = afterGaps(asked, endedAtMs);
+      long atMs = endedAtMs == NEVER ? NEVER : afterGaps(asked, gaps, endedAtMs);
       // A gap can have kept the erasure open until the next store was registered.
-      if (atMs == endedAtMs
+      if (atMs == NEVER) {
+        return 0;
+      } else if ((atMs == endedAtMs && (stores == early || asLogged))
           || stores == duties.size()
           || atMs <= duties.get(stores).store().getRegistered().getIntent().getAtMs()) {
-        return atMs == NEVER ? 0 : atMs;
+        return atMs;
       }
     }
   }
@@ -291,17 +313,17 @@ public final class Completion {
         : retiredAtMs(duty);
   }
 
-  /** The first time, from one on, at which none of these stores had an open lapse or withdrawal. */
-  private long afterGaps(List<Duty> duties, long fromMs) {
+  /** The first time, from one on, at which none of these stores had an open gap. */
+  private static long afterGaps(List<Duty> duties, Gaps gaps, long fromMs) {
     long atMs = fromMs;
     for (Duty duty : duties) {
-      for (ResponsibleCopies.Gap gap : duty.copies.gaps()) {
+      for (Gap gap : gaps.of(duty, fromMs)) {
         if (gap.fromMs() < fromMs) {
           atMs = Math.max(atMs, gap.untilMs() == 0 ? retiredAtMs(duty) : gap.untilMs());
         }
       }
     }
-    return atMs == fromMs ? atMs : afterGaps(duties, atMs);
+    return atMs == fromMs ? atMs : afterGaps(duties, gaps, atMs);
   }
 
   private static long retiredAtMs(Duty duty) {

@@ -89,6 +89,9 @@ public final class CustodyLedger {
     if (!node.kept().purged().isEmpty()) {
       owePurge(next.clearPurged(), atMs);
     }
+    if (level.getAsInt() >= Levels.OF_0_7) {
+      next.addDoubtsBuilder().setAtMs(atMs).setThrough(position);
+    }
     // Any kept row that was due by now may have gone, in a receipt that was lost.
     next.setRetentionEndedThroughMs(Math.max(next.getRetentionEndedThroughMs(), atMs));
     return node.keeping(next.setDoubted(Positions.range(1, position).toMessage()));
@@ -225,18 +228,7 @@ public final class CustodyLedger {
         Lapse open = records.lastLapse(member.number(), find.getPosition());
         records.updateLapse(open.toBuilder().setRows(rowsWith(open, find)).build());
       } else {
-        records.addLapse(
-            member.number(),
-            Lapse.newBuilder()
-                .setNumber(++lapses)
-                .setErasureId(find.getPosition())
-                .setStore(member.store().getStore())
-                .setNode(member.name())
-                .setIncarnation(node.incarnation())
-                .setFinder(find.getFinder())
-                .setFoundAtMs(seen.getAtMs())
-                .setRows(find.getRows())
-                .build());
+        records.addLapse(member.number(), lapse(member, node, find, seen.getAtMs()).build());
       }
     }
     Positions found = positions(finds);
@@ -244,6 +236,27 @@ public final class CustodyLedger {
         .setEverLapsed(kept.everLapsed().plus(found).toMessage())
         .setPurged(kept.purged().minus(found).toMessage());
     soilPasses(next, found);
+  }
+
+  /** Rows that a rule keeps have turned up after the confirmation, and are listed from now on. */
+  void keptRowsFound(
+      Member member, NodeState node, Find find, long atMs, NodeCustody.Builder next) {
+    records.addLapse(
+        member.number(), lapse(member, node, find, atMs).setVerifiedAgainAtMs(atMs).build());
+    next.setEverLapsed(
+        Positions.from(next.getEverLapsed()).plus(positions(List.of(find))).toMessage());
+  }
+
+  private Lapse.Builder lapse(Member member, NodeState node, Find find, long atMs) {
+    return Lapse.newBuilder()
+        .setNumber(++lapses)
+        .setErasureId(find.getPosition())
+        .setStore(member.store().getStore())
+        .setNode(member.name())
+        .setIncarnation(node.incarnation())
+        .setFinder(find.getFinder())
+        .setFoundAtMs(atMs)
+        .setRows(find.getRows());
   }
 
   private static Positions positions(List<Find> finds) {

@@ -1,5 +1,11 @@
 package dev.cenotaph.authority.progress;
 
+import dev.cenotaph.protocol.v1.StoreFault;
+import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Account;
+import dev.cenotaph.protocol.v1.RecheckResult;
+import java.util.stream.LongStream;
+import java.util.function.IntSupplier;
 import dev.cenotaph.authority.state.ControlLedger;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
@@ -39,6 +45,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class InspectionLedger {
   private static final int WITHDRAWALS_LISTED = 100;
+  private static final int SPANS_LISTED = 100;
   private static final int OVERDUE_LISTED = 4096;
 
   /** A node that has a reminder acts on it well within this time. */
@@ -50,17 +57,32 @@ public final class InspectionLedger {
   private final DirectiveLedger orders;
   private final AlertLedger alerts;
   private final Events events;
-  private final BooleanSupplier datesWithdrawals;
+  private final CustodyLedger custody;
+  private final IntSupplier level;
 
   public InspectionLedger(
-      ProgressTable progress, FenceLog log, DirectiveLedger orders, ControlLedger controls) {
+      ProgressTable progress, FenceLog log, DirectiveLedger orders, ControlLedger controls, CustodyLedger custody) {
+    this.custody = custody;
     this.progress = progress;
     this.log = log;
     this.orders = orders;
     records = progress.inspections();
     alerts = controls.alerts();
     events = controls.events();
-    datesWithdrawals = () -> controls.levels().saved().getLevel() >= Levels.OF_0_6;
+    level = () -> controls.levels().saved().getLevel();
+  }
+
+  private boolean isAt(int least) {
+    return level.getAsInt() >= least;
+  }
+
+  /** Dates the end of the last recovery's doubt, for the positions that a receipt confirms. */
+  void endDoubt(Member member, NodeState node, Positions verified, long atMs) {
+    NodeCustody kept = node.kept().record();
+    if (kept.getDoubtsCount() > 0) {
+      Positions mended = verified.intersect(Positions.from(kept.getDoubted()));
+      records.endDoubt(member.number(), kept.getDoubtsCount() - 1, mended, atMs);
+    }
   }
 
   /** Ends the withdrawals among the positions that a receipt confirms. */
@@ -80,9 +102,13 @@ public final class InspectionLedger {
         node.kept().record().toBuilder().setWithdrawn(withdrawn.minus(mended).toMessage()));
   }
 
-  NodeState observed(Member member, NodeState node, Observation seen) {
+  /** {@code before} is the node's state without this receipt. */
+  NodeState observed(Member member, NodeState before, NodeState node, Observation seen) {
     if (seen.hasInspected()) {
-      return inspected(member, node, seen.getInspected(), seen.getAtMs());
+      return inspected(member, before, node, seen.getInspected(), seen.getAtMs());
+    }
+    if (seen.getRechecked().hasRowsKept()) {
+      compareKeptRows(member, seen.getRechecked());
     }
     if (seen.hasPatrolled()) {
       listOverdue(member, seen.getAtMs());
@@ -141,6 +167,16 @@ public final class InspectionLedger {
             setOverdue(directives, late.plus(overdue(directives)).lowest(OVERDUE_LISTED)));
   }
 
+  /** A store that counts other kept rows than it has listed is asked to list them again. */
+  private void compareKeptRows(Member member, RecheckResult counted) {
+    long position = counted.getPosition();
+    if (counted.getRowsKept() != Leftover.keptRows(records.leftovers(member.number(), position))) {
+      orders.change(
+          member.store().getStore(),
+          directives -> setOverdue(directives, overdue(directives).plus(Positions.of(position))));
+    }
+  }
+
   private static Positions overdue(Directives.Builder directives) {
     return Positions.from(directives.getOverdue());
   }
@@ -153,20 +189,39 @@ public final class InspectionLedger {
     }
   }
 
-  /** Stops waiting for the rows that a retired store keeps. Their records stay, as evidence. */
+  /** Nobody will see a retired store's kept rows go, so their erasures stay settled. */
   public void retired(Registration store, Intent intent) {
     for (Copy copy : store.getCopiesList()) {
-      records.abandon(
-          copy.getNumber(),
-          position -> events.add(event("retention_abandoned", intent, store.getStore(), position)));
+      for (long position : records.keptBy(copy.getNumber())) {
+        if (!isAt(Levels.OF_0_7)) {
+          records.countKeeper(position, -1);
+        }
+        if (isAt(Levels.OF_0_7) || !records.isRetained(position)) {
+          events.add(event("retention_abandoned", intent, store.getStore(), position));
+        }
+      }
     }
   }
 
-  private NodeState inspected(Member member, NodeState node, Inspected found, long atMs) {
+  /** Counts again the kept rows of the stores that were retired below feature level 7. */
+  public void reachedLevel7(Registry registry) {
+    registry.stores().stream()
+        .filter(Registration::hasRetired)
+        .flatMap(store -> store.getCopiesList().stream())
+        .flatMapToLong(copy -> LongStream.of(records.keptBy(copy.getNumber())))
+        .forEach(position -> records.countKeeper(position, 1));
+  }
+
+  private NodeState inspected(
+      Member member, NodeState before, NodeState node, Inspected found, long atMs) {
     Positions logged = Positions.range(1, log.position());
     Positions verified = Positions.from(found.getVerified()).intersect(logged);
     if (found.hasCoverage()) {
       records.putCoverage(member.number(), found.getCoverageId(), found.getCoverage());
+    }
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    if (isAt(Levels.OF_0_7)) {
+      found.getRemaindersList().forEach(left -> noteMoreKeptRows(member, before, left, atMs, next));
     }
     records.putVerified(member.number(), verified, atMs, found.getCoverageId());
     Map<Long, Finding> findings = new TreeMap<>();
@@ -178,15 +233,14 @@ public final class InspectionLedger {
         findings.put(left.getPosition(), left.getFinding());
       }
     }
-    NodeCustody.Builder next = node.kept().record().toBuilder();
     findings.forEach(
         (position, finding) -> {
           long keptUntilMs =
-              lastDate(records.leftovers(member.number(), position).getRetainedList());
-          if (lastDate(finding.getRetainedList()) < keptUntilMs) {
+              lastDate(member, records.leftovers(member.number(), position).getRetainedList());
+          if (lastDate(member, finding.getRetainedList()) < keptUntilMs) {
             noteEnd(position, keptUntilMs, found.getStoreNowMs(), next);
           }
-          Leftovers left = update(member, node, position, finding, atMs);
+          Leftovers left = update(member, before, position, finding, atMs);
           if (!verified.contains(position)) {
             excuse(member.store().getStore(), left);
           }
@@ -205,13 +259,52 @@ public final class InspectionLedger {
     return node.keeping(next);
   }
 
+  /** More kept rows than a standing confirmation lists are a lapse, unless a restore brought them. */
+  private void noteMoreKeptRows(
+      Member member, NodeState before, Remainder left, long atMs, NodeCustody.Builder next) {
+    long position = left.getPosition();
+    NodeCustody kept = before.kept().record();
+    if (!before.progress().contains(position)
+        || before.kept().withholds(position)
+        || Positions.from(kept.getRestoring().getRewound()).contains(position)) {
+      return;
+    }
+    Account.Builder known = records.account(member.number(), position);
+    long more =
+        left.getFinding().getRetainedList().stream().mapToLong(Retained::getRows).sum()
+            - Leftover.keptRows(known.getLeftovers());
+    boolean restored =
+        Leftover.everHeldRows(known.getLeftovers())
+            && next.getWentBackAtMs() > known.getVerifiedAtMs();
+    if (more > 0 && !restored) {
+      boolean asked =
+          progress.custody().recheck(member.number(), position).getAtMs() > known.getVerifiedAtMs();
+      Find.Builder find =
+          Find.newBuilder()
+              .setPosition(position)
+              .setRows(more)
+              .setFinder(asked ? Find.Finder.RECHECK : Find.Finder.PATROL);
+      custody.keptRowsFound(member, before, find.build(), atMs, next);
+    }
+  }
+
   private Leftovers update(
       Member member, NodeState node, long position, Finding finding, long atMs) {
     Leftovers before = records.leftovers(member.number(), position);
     boolean keeps = finding.getRetainedCount() > 0;
     boolean ends = !keeps && before.getRetainedCount() > 0;
+    Leftovers.Builder dated = before.toBuilder();
+    if (isAt(Levels.OF_0_7)) {
+      dated.clearKept().addAllKept(Shortfalls.keptSpans(before));
+      int last = dated.getKeptCount() - 1;
+      if (ends && dated.getKept(last).getUntilMs() == 0) {
+        dated.getKeptBuilder(last).setUntilMs(atMs);
+      } else if (keeps && before.getRetainedCount() == 0 && last + 1 < SPANS_LISTED) {
+        dated.addKeptBuilder().setFromMs(node.progress().contains(position) ? atMs : 0);
+      }
+    }
     Leftovers after =
-        before.toBuilder()
+        dated
             .clearRetained()
             .addAllRetained(finding.getRetainedList())
             .clearStoredAs()
@@ -223,13 +316,20 @@ public final class InspectionLedger {
             .build();
     records.put(member.number(), position, after);
     if (ends && !records.isRetained(position)) {
-      events.add(event("retention_ended", by(member, atMs), member.store().getStore(), position));
+      events.add(
+          event("retention_ended", by(member, atMs), member.store().getStore(), position)
+              .putAllDetails(after.getKeptCount() > 1 ? Map.of("again", "true") : Map.of()));
     }
     return after;
   }
 
-  private static long lastDate(List<Retained> kept) {
-    return kept.stream().mapToLong(Retained::getUntilMs).max().orElse(0);
+  /** An agent's reminder of rows that a hold keeps is later than their date. */
+  private long lastDate(Member member, List<Retained> kept) {
+    boolean reminded = isAt(Levels.OF_0_7) && !member.store().hasHosting();
+    return kept.stream()
+        .mapToLong(rows -> Math.max(rows.getUntilMs(), reminded ? rows.getFirstDueMs() : 0))
+        .max()
+        .orElse(0);
   }
 
   /**
@@ -271,6 +371,14 @@ public final class InspectionLedger {
             .addAllFaults(report.getFaultsList())
             .setWaitingFor(report.getWaitingFor())
             .setRepairedAtMs(report.getRepairedAtMs());
+    if (isAt(Levels.OF_0_7)
+        && member.store().getHosting().getDirectory()
+        && !next.getHistory().isEmpty()
+        && (isOutOfReach(report.getFaultsList())
+            || isOutOfReach(node.kept().record().getFaultsList()))) {
+      // Its mark stood still meanwhile, so nothing would show a restore to that time.
+      next.setLacksIdentifiers(true);
+    }
     Positions fresh = withdraw(node, Positions.from(report.getWithdrawn()), atMs, next);
     if (!fresh.isEmpty()) {
       String why =
@@ -280,6 +388,10 @@ public final class InspectionLedger {
       noteWithdrawal(member, fresh, why, atMs);
     }
     return node.keeping(next);
+  }
+
+  private static boolean isOutOfReach(List<StoreFault> faults) {
+    return faults.stream().anyMatch(fault -> fault.getKind() == StoreFault.Kind.FAILED_CALL);
   }
 
   NodeState withdrawAll(Member member, NodeState node, String why, long atMs) {
@@ -320,7 +432,7 @@ public final class InspectionLedger {
     return Withdrawal.newBuilder()
         .setAtMs(atMs)
         .setWhy(why)
-        .setEndedAtMs(datesWithdrawals.getAsBoolean() ? InspectionRecords.OPEN : 0);
+        .setEndedAtMs(isAt(Levels.OF_0_6) ? InspectionRecords.OPEN : 0);
   }
 
   /** Gives those of the positions that had been confirmed and not yet withdrawn. */
@@ -329,7 +441,7 @@ public final class InspectionLedger {
     Positions before = Positions.from(next.getWithdrawn());
     Positions fresh = positions.intersect(node.progress()).minus(before);
     next.setWithdrawn(before.plus(fresh).toMessage());
-    if (datesWithdrawals.getAsBoolean() && !fresh.isEmpty()) {
+    if (isAt(Levels.OF_0_6) && !fresh.isEmpty()) {
       next.setEverWithdrawn(node.kept().everWithdrawn().plus(fresh).toMessage());
     }
     unpurge(node, fresh, atMs, next);

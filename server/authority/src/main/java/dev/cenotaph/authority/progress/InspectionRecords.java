@@ -51,6 +51,9 @@ public final class InspectionRecords {
   /** For each withdrawal of many erasures, the ranges in which they were confirmed again. */
   private static final byte WITHDRAWAL_ENDED = 'W';
 
+  /** The same for each of a node's {@code doubts}, by its place among them. */
+  private static final byte DOUBT_ENDED = 'u';
+
   /** The end of a withdrawal that has none yet. */
   static final long OPEN = Long.MAX_VALUE;
 
@@ -87,8 +90,8 @@ public final class InspectionRecords {
     }
   }
 
-  /** Stops counting a node's kept rows, and gives each erasure that waited for no others. */
-  void abandon(int node, LongConsumer ended) {
+  /** The erasures of which a node keeps rows. */
+  long[] keptBy(int node) {
     LongStream.Builder keeping = LongStream.builder();
     records.scan(
         LEFTOVERS,
@@ -100,15 +103,10 @@ public final class InspectionRecords {
           }
           return true;
         });
-    for (long position : keeping.build().toArray()) {
-      countKeeper(position, -1);
-      if (!isRetained(position)) {
-        ended.accept(position);
-      }
-    }
+    return keeping.build().toArray();
   }
 
-  private void countKeeper(long position, int change) {
+  void countKeeper(long position, int change) {
     long keepers = add(retainedKey(position), change);
     if (keepers == (change > 0 ? 1 : 0)) {
       add(ProgressTable.key(RETAINED_COUNT, 0, 0), change);
@@ -225,7 +223,7 @@ public final class InspectionRecords {
               if (Positions.from(shared.getPositions()).contains(position)) {
                 Withdrawal.Builder own = shared.toBuilder().clearPositions();
                 if (shared.getEndedAtMs() == OPEN) {
-                  own.setEndedAtMs(endedAtMs(node, number, position));
+                  own.setEndedAtMs(endedAtMs(WITHDRAWAL_ENDED, node, number, position));
                 }
                 found.add(own.build());
               }
@@ -248,17 +246,30 @@ public final class InspectionRecords {
     Positions rest = mended.minus(Positions.of(own.build().toArray()));
     for (var shared : sharedWithdrawals(node).descendingMap().entrySet()) {
       Positions ended = rest.intersect(Positions.from(shared.getValue().getPositions()));
-      ended.forEachRange(
-          (first, last) ->
-              table.put(
-                  endedKey(node, shared.getKey(), last),
-                  Reverification.newBuilder().setFirst(first).setAtMs(atMs).build().toByteArray()));
+      putEnded(WITHDRAWAL_ENDED, node, shared.getKey(), ended, atMs);
       rest = rest.minus(ended);
     }
   }
 
-  private long endedAtMs(int node, long number, long position) {
-    byte[] from = endedKey(node, number, position);
+  void endDoubt(int node, int doubt, Positions mended, long atMs) {
+    putEnded(DOUBT_ENDED, node, doubt, mended, atMs);
+  }
+
+  OptionalLong doubtEndedAtMs(int node, int doubt, long position) {
+    long atMs = endedAtMs(DOUBT_ENDED, node, doubt, position);
+    return atMs == OPEN ? OptionalLong.empty() : OptionalLong.of(atMs);
+  }
+
+  private void putEnded(byte kind, int node, long number, Positions ended, long atMs) {
+    ended.forEachRange(
+        (first, last) ->
+            table.put(
+                endedKey(kind, node, number, last),
+                Reverification.newBuilder().setFirst(first).setAtMs(atMs).build().toByteArray()));
+  }
+
+  private long endedAtMs(byte kind, int node, long number, long position) {
+    byte[] from = endedKey(kind, node, number, position);
     int prefix = from.length - Long.BYTES;
     long[] atMs = {OPEN};
     table.scan(
@@ -273,8 +284,8 @@ public final class InspectionRecords {
     return atMs[0];
   }
 
-  private static byte[] endedKey(int node, long number, long last) {
-    return Bytes.concat(ProgressTable.key(WITHDRAWAL_ENDED, node, number), Longs.toByteArray(last));
+  private static byte[] endedKey(byte kind, int node, long number, long last) {
+    return Bytes.concat(ProgressTable.key(kind, node, number), Longs.toByteArray(last));
   }
 
   private NavigableMap<Long, Withdrawal> sharedWithdrawals(int node) {

@@ -165,10 +165,11 @@ public final class NodeLedger {
           .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
           .setIncarnation(node.incarnation())
           .setCountedFrom(countedFrom);
+      NodeState before = node;
       node = verify(member, verified, verification, receipt.getSequence());
       for (Observation seen : receipt.getObservationsList()) {
         node =
-            inspections.observed(member, custody.observed(member, shard, node, seen, atMs), seen);
+            inspections.observed(member, before, custody.observed(member, shard, node, seen, atMs), seen);
       }
       if (!receipt.getHistory().isEmpty()) {
         node = node.keeping(node.kept().record().toBuilder().setHistory(receipt.getHistory()));
@@ -187,6 +188,7 @@ public final class NodeLedger {
                 .verifications()
                 .put(member.number(), last, verification.setFirst(first).build()));
     NodeState node = get(member).confirmed(sequence, verification.getReceivedAtMs(), fresh);
+    inspections.endDoubt(member, node, verified, verification.getAtMs());
     node = custody.verified(member, node, verified, verification.getAtMs());
     return inspections.verified(member, node, verified, verification.getAtMs());
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.progress;
 
+import dev.cenotaph.protocol.v1.RetainedRows;
 import dev.cenotaph.authority.progress.Completion.Duty;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.StoreLevel;
@@ -16,19 +17,30 @@ import java.util.List;
 public record Remainders(Completion completion) {
   /** Adds the kept rows. */
   public Erasure.Builder summarise(Erasure.Builder erasure, List<Duty> duties) {
-    if (completion.records().inspections().isRetained(erasure.getId())) {
-      for (Duty duty : duties.stream().filter(each -> !each.store().hasRetired()).toList()) {
-        for (Retained kept : leftovers(duty).getRetainedList()) {
-          erasure.addRetainedBuilder().setStore(duty.name()).setKept(kept);
-        }
+    boolean counted = completion.records().inspections().isRetained(erasure.getId());
+    for (Duty duty : duties) {
+      // Below feature level 7, a retired store's rows were taken out of that count.
+      if (counted || duty.unconfirmed()) {
+        erasure.addAllRetained(listed(duty.name(), duty.store().hasRetired(), leftovers(duty)));
       }
     }
     return erasure;
   }
 
-  /**
-   * A store that keeps rows has not verified zero, and the erasure was not complete before then.
-   */
+  /** Nothing deletes a retired store's rows on their date, so they have none. */
+  public static List<RetainedRows> listed(String store, boolean retired, Leftovers left) {
+    return left.getRetainedList().stream()
+        .map(kept -> retired ? kept.toBuilder().clearUntilMs().build() : kept)
+        .map(kept -> RetainedRows.newBuilder().setStore(store).setKept(kept).build())
+        .toList();
+  }
+
+  /** For a subject who is under a hold, which saves only the rows that have a date. */
+  public static void markHeld(Erasure.Builder erasure) {
+    erasure.getRetainedBuilderList().forEach(rows -> rows.setHeld(rows.getKept().getUntilMs() != 0));
+  }
+
+  /** A store that keeps rows has not verified zero. */
   public Erasure.Builder describe(Erasure.Builder erasure, List<Duty> duties) {
     for (Duty duty : duties) {
       Leftovers left = leftovers(duty);
@@ -36,15 +48,11 @@ public record Remainders(Completion completion) {
       progress.setRowsKept(Leftover.keptRows(left)).addAllStoredAs(Leftover.undeclared(left));
       if (left.getRetainedCount() > 0) {
         progress.clearVerifiedAtMs();
-        long retiredAtMs = duty.store().getRetired().getIntent().getAtMs();
-        erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), retiredAtMs));
       } else if (left.getRetentionEndedAtMs() != 0) {
         // Sweeps that are years apart are not known to add up.
-        long endedAtMs = left.getRetentionEndedAtMs();
         progress
             .setCountExact(false)
-            .setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), endedAtMs));
-        erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), endedAtMs));
+            .setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), left.getRetentionEndedAtMs()));
       }
       NodeCustody custody = duty.copies().state(duty.copies().decisive()).kept().record();
       List<StoreFault> faults = StoreFaults.stopping(custody.getFaultsList());
@@ -57,16 +65,7 @@ public record Remainders(Completion completion) {
       describeLevel(duty, progress);
       erasure.putStores(duty.name(), progress.build());
     }
-    for (Duty duty : completion.withoutLateStores(duties)) {
-      if (duty.weaker()) {
-        erasure.clearFirstCompletedAtMs();
-      } else if (raisedSince(duty) && !duty.unconfirmed()) {
-        long fencedAtMs = erasure.getStoresOrThrow(duty.name()).getVerifiedAtMs();
-        erasure.setFirstCompletedAtMs(
-            fencedAtMs == 0 ? 0 : noSooner(erasure.getFirstCompletedAtMs(), fencedAtMs));
-      }
-    }
-    return erasure.getRetainedCount() > 0 ? erasure.clearFirstCompletedAtMs() : erasure;
+    return erasure;
   }
 
   /** Shows only the evidence that was given at the store's present level. */

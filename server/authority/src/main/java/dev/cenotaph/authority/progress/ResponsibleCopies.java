@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.progress;
 
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.stores.Registry.Member;
 import dev.cenotaph.authority.stores.StoreCopies;
@@ -132,8 +133,11 @@ public record ResponsibleCopies(
    */
   record Gap(long fromMs, long untilMs) {}
 
-  /** The lapses, and the withdrawals by any copy of the store. */
-  List<Gap> gaps() {
+  /**
+   * The lapses, and the withdrawals by any copy of the store or by a recovery. It may leave out
+   * those that did not begin before a time.
+   */
+  List<Gap> gaps(long beforeMs) {
     List<Gap> gaps = new ArrayList<>();
     for (Lapse lapse : lapses()) {
       gaps.add(
@@ -142,8 +146,12 @@ public record ResponsibleCopies(
               Math.max(lapse.getVerifiedAgainAtMs(), lapse.getWrittenOffAtMs())));
     }
     for (Member member : copies.all()) {
+      long writtenOffAtMs = member.copy().getWrittenOff().getStamp().getIntent().getAtMs();
+      if (state(member).kept().record().getDoubtsList().stream()
+          .anyMatch(doubt -> doubt.getAtMs() < beforeMs && position <= doubt.getThrough())) {
+        addDoubts(member, writtenOffAtMs, gaps);
+      }
       if (state(member).kept().everWithdrawn().contains(position)) {
-        long writtenOffAtMs = member.copy().getWrittenOff().getStamp().getIntent().getAtMs();
         for (Withdrawal one : records.inspections().withdrawals(member.number(), position)) {
           long endedAtMs = one.getEndedAtMs();
           if (endedAtMs != 0) {
@@ -156,6 +164,16 @@ public record ResponsibleCopies(
       }
     }
     return gaps;
+  }
+
+  /** A doubt that the next recovery met ends with that one's. */
+  private void addDoubts(Member member, long writtenOffAtMs, List<Gap> gaps) {
+    List<NodeCustody.Doubt> doubts = state(member).kept().record().getDoubtsList();
+    long untilMs = writtenOffAtMs;
+    for (int i = doubts.size() - 1; i >= 0 && position <= doubts.get(i).getThrough(); i--) {
+      untilMs = records.inspections().doubtEndedAtMs(member.number(), i, position).orElse(untilMs);
+      gaps.add(new Gap(doubts.get(i).getAtMs(), untilMs));
+    }
   }
 
   /**

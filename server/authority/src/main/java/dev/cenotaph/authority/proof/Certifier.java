@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.proof;
 
+import dev.cenotaph.protocol.v1.RetainedRows;
+import dev.cenotaph.authority.progress.Remainders;
+import dev.cenotaph.authority.fences.ErasureState;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.Calls;
@@ -85,7 +88,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
             Calls.await(authority.custodian().aftermath(position)), Aftermath::getStore);
     Map<String, StoreEvidence> stores = new TreeMap<>();
     List<String> unconfirmed = new ArrayList<>();
-    List<RetainedView> retained = new ArrayList<>();
+    // Kept rows may have come or gone since the erasure was read, and the evidence is the later.
+    Erasure.Builder now = erasure.toBuilder().clearRetained();
     List<WrittenOffView> writtenOff = new ArrayList<>();
     for (StoreStatus store : Calls.await(authority.stores())) {
       StoreProgress progress = erasure.getStoresMap().get(store.name());
@@ -97,11 +101,9 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       StoreEvidence evidence = StoreEvidence.of(store, progress, aftermath);
       stores.put(store.name(), evidence);
       writtenOff.addAll(WrittenOffView.of(aftermath.getWrittenOffDisksList()));
-      aftermath
-          .getAccount()
-          .getLeftovers()
-          .getRetainedList()
-          .forEach(kept -> retained.add(RetainedView.of(store.name(), kept)));
+      now.addAllRetained(
+          Remainders.listed(
+              store.name(), store.retired() != null, aftermath.getAccount().getLeftovers()));
       boolean silent = evidence.status().equals(StoreEvidence.UNCONFIRMED);
       if (silent && store.retired() == null) {
         // Rows were found between the two reads.
@@ -110,8 +112,10 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         unconfirmed.add(store.name());
       }
     }
-    String finished =
-        erasure.getWeakerStoresCount() + retained.size() == 0 ? "complete" : "settled";
+    if (erasure.getRetainedList().stream().anyMatch(RetainedRows::getHeld)) {
+      Remainders.markHeld(now);
+    }
+    List<RetainedView> retained = RetainedView.of(now);
     return new Statement(
         clusterId,
         Long.toString(erasure.getId()),
@@ -122,7 +126,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         Calls.time(erasure.getRequestedAtMs()),
         Calls.time(acknowledgedAtMs),
         Calls.time(erasure.getFirstAnsweredAtMs()),
-        retained.isEmpty() ? Calls.time(erasure.getFirstCompletedAtMs()) : null,
+        Calls.time(erasure.getFirstCompletedAtMs()),
         Calls.time(System.currentTimeMillis()),
         stores,
         unconfirmed,
@@ -132,7 +136,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         refusedWrites(erasure),
         reopening(erasure),
         BACKUPS_NOTE,
-        finished,
+        ErasureState.of(now).text(),
         erasure.getWeakerStoresList(),
         retained,
         writtenOff,

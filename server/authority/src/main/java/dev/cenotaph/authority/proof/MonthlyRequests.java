@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.api.ErasureView;
@@ -27,7 +28,7 @@ final class MonthlyRequests {
 
   enum Outcome {
     ANSWERED_IN_TIME,
-    /** Answered after its due date, or still unanswered then. */
+    /** Unanswered at its due date, whatever it waited for, and whatever has happened since. */
     LATE,
     /** Unanswered, and not due yet. */
     OPEN,
@@ -71,7 +72,8 @@ final class MonthlyRequests {
     for (Positions left = requests; !left.isEmpty(); left = left.minus(left.lowest(STRETCH))) {
       Positions some = left.lowest(STRETCH);
       List<Line> lines = new ArrayList<>();
-      told = told.plus(read(view -> addRequests(view, some, lines)));
+      Positions earlier = told;
+      told = read(view -> addRequests(view, some, earlier, lines));
       lines.forEach(sink);
     }
     Positions left =
@@ -83,26 +85,23 @@ final class MonthlyRequests {
     }
   }
 
-  /** Gives the positions of the erasures that these requests have become. */
-  private Positions addRequests(View view, Positions numbers, List<Line> lines) {
-    Positions started = Positions.NONE;
+  /** Gives {@code told}, with the positions of the erasures that these requests have become. */
+  private Positions addRequests(View view, Positions numbers, Positions told, List<Line> lines) {
+    Positions waiting = ErasureState.waiting(view.controls());
+    Positions started = told;
     for (long number : numbers.stream().toArray()) {
       HeldRequest request = view.controls().holds().request(number).orElseThrow();
       if (!isInMonth(request.getAtMs())) {
         continue;
       }
       if (request.getErasureId() == 0) {
-        lines.add(line(request, view.controls().brakes().braked()));
-        continue;
+        lines.add(line(request, ErasureState.of(request, waiting)));
+      } else if (!started.contains(request.getErasureId())) {
+        // An erasure that answers several requests counts once, in the month of the earliest.
+        Positions erasure = Positions.of(request.getErasureId());
+        lines.addAll(erasures(view.catalog(), view.catalog().entries(erasure)));
+        started = started.plus(erasure);
       }
-      // A request that has joined another's erasure counts with that one.
-      Positions erasure = Positions.of(request.getErasureId());
-      List<Catalog.Entry> own =
-          view.catalog().entries(erasure).stream()
-              .filter(entry -> entry.intent().getRequest() == number)
-              .toList();
-      lines.addAll(erasures(view.catalog(), own));
-      started = own.isEmpty() ? started : started.plus(erasure);
     }
     return started;
   }
@@ -118,7 +117,7 @@ final class MonthlyRequests {
     Catalog.Outline outline = catalog.outline(entry);
     Erasure erasure = outline.erasure();
     long answeredAtMs = erasure.getFirstAnsweredAtMs();
-    long dueAtMs = RequestTerms.knownDueAtMs(entry.intent());
+    long dueAtMs = RequestTerms.deadlineMs(entry.intent());
     boolean late = (answeredAtMs == 0 ? nowMs : answeredAtMs) > dueAtMs;
     Outcome inTime = answeredAtMs == 0 ? Outcome.OPEN : Outcome.ANSWERED_IN_TIME;
     Outcome dated = late ? Outcome.LATE : inTime;
@@ -130,23 +129,23 @@ final class MonthlyRequests {
         dueAtMs,
         answeredAtMs,
         dueAtMs == 0 ? Outcome.UNDATED : dated,
-        ErasureView.stateOf(erasure),
+        ErasureState.of(erasure).text(),
         erasure.getRetainedList().stream().mapToLong(rows -> rows.getKept().getRows()).sum(),
         outline.lapses());
   }
 
-  private static Line line(HeldRequest request, Positions braked) {
-    Outcome waits = braked.contains(request.getNumber()) ? Outcome.WAITING : Outcome.HELD;
-    Outcome outcome = request.getCancelledAtMs() == 0 ? waits : Outcome.CANCELLED;
+  private Line line(HeldRequest request, ErasureState state) {
+    long dueAtMs = RequestTerms.deadlineMs(request);
+    boolean late = (state == ErasureState.CANCELLED ? request.getCancelledAtMs() : nowMs) > dueAtMs;
     return new Line(
         HoldBook.requestId(request.getNumber()),
         request.getSubject(),
         request.getTicket(),
         request.getAtMs(),
-        request.getDueAtMs(),
+        dueAtMs,
         0,
-        outcome,
-        outcome.name().toLowerCase(Locale.ROOT),
+        late ? Outcome.LATE : Outcome.valueOf(state.name()),
+        state.text(),
         0,
         0);
   }

@@ -137,11 +137,11 @@ record StoreEvidence(
         retired == null ? null : new Retired(Calls.time(retired.atMs()), retired.by()),
         Calls.time(since.getPurgedAtMs()),
         Calls.time(since.getCleanPatrol().getEndedAtMs()),
-        // A recheck does not count kept rows, so one made while rows were kept does not prove zero.
+        // A recheck may not count kept rows, so one made while rows were kept does not prove zero.
         // One that found rows preceded the confirmation that stands, whatever the clocks say.
         recheck.hasResult()
                 && recheck.getAtMs() >= progress.getVerifiedAtMs()
-                && recheck.getResult().getRows() == 0
+                && recheck.getResult().getRows() + recheck.getResult().getRowsKept() == 0
                 && left.getRetainedCount() == 0
                 && recheck.getAtMs() >= left.getRetentionEndedAtMs()
                 && recheck.getResult().getError().isEmpty()

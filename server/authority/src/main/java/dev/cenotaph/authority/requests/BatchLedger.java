@@ -200,7 +200,15 @@ final class BatchLedger {
    * final as naming the wrong subject. It counts against its requester once only.
    */
   void unheld(HeldRequest request, Intent ending, Brakes brakes) {
-    if (keeps(request) || !standingRequests(request.getSubject()).contains(request)) {
+    if (keeps(request)) {
+      if (host.atLevel7()) {
+        // It stays in its batch, so that one approval or cancellation still covers a whole file.
+        long graceEndMs = brakes.graceEndMs(renewedGraceS(request));
+        host.records().put(request.toBuilder().setNotBeforeMs(graceEndMs).build());
+      }
+      return;
+    }
+    if (!standingRequests(request.getSubject()).contains(request)) {
       return;
     }
     Intent asked = RequestLedger.intentOf(request, ending.getAtMs()).build();
@@ -394,11 +402,28 @@ final class BatchLedger {
       } else {
         braked.remove(number);
         if (!holds.get().isHeld(request.getSubject())) {
-          start(request, atMs);
+          startAfterGrace(request, batch, atMs);
         }
       }
     }
     return part.size();
+  }
+
+  /** For a request whose batch has let it go. A hold may have ended since that began to wait. */
+  private void startAfterGrace(HeldRequest request, RequestBatch passed, long atMs) {
+    // Only a batch with a grace period is started by a majority's time.
+    if (request.getNotBeforeMs() <= (passed.getStartsAtMs() == 0 ? 0 : atMs)) {
+      start(request, atMs);
+      return;
+    }
+    Intent asked = RequestLedger.intentOf(request, atMs).build();
+    RequestBatch.Builder rest =
+        open(asked)
+            .setStartsAtMs(request.getNotBeforeMs())
+            .setNeedsApproval(passed.getNeedsApproval())
+            .setApprovedBy(passed.getApprovedBy())
+            .setApprovedAtMs(passed.getApprovedAtMs());
+    join(rest, List.of(moved(request, rest)), asked);
   }
 
   private void start(HeldRequest request, long atMs) {

@@ -28,7 +28,12 @@ public final class DueDates {
     HeldRequest request =
         requests.find(change.getRequest()).orElse(HeldRequest.getDefaultInstance());
     if (requests.waits(request.getNumber())) {
-      host.records().put(request.toBuilder().setDueAtMs(change.getDueAtMs()).build());
+      host.records()
+          .put(
+              request.toBuilder()
+                  .setDueAtMs(change.getDueAtMs())
+                  .setMissedDueAtMs(missed(RequestTerms.deadlineMs(request), intent))
+                  .build());
       return audited(
           RequestLedger.event("due_date_changed", request, intent),
           request.getDueAtMs(),
@@ -45,13 +50,18 @@ public final class DueDates {
             Requester.newBuilder()
                 .setFirst(position)
                 .setLast(position)
-                .setIntent(first.toBuilder().setDueAtMs(change.getDueAtMs()))
+                .setIntent(first.toBuilder().setDueAtMs(change.getDueAtMs()).setMissedDueAtMs(missed(RequestTerms.deadlineMs(first), intent)))
                 .build());
     Event.Builder event =
         Events.of("due_date_changed", intent)
             .setSubject(host.log().get(position).getSubject())
             .putDetails("erasure_id", host.events().erasureId(position));
     return audited(event, RequestTerms.dueAtMs(first), change, revision);
+  }
+
+  /** A new date does not undo the missing of the old. */
+  private long missed(long deadlineMs, Intent intent) {
+    return host.atLevel7() && deadlineMs < intent.getAtMs() ? deadlineMs : 0;
   }
 
   private Outcome.Builder audited(

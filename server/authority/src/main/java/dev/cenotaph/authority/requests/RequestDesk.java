@@ -57,6 +57,11 @@ public final class RequestDesk {
       return level.getAsInt() >= Levels.OF_0_6;
     }
 
+    /** Below that level, every command must have the outcome that it has in release 0.6.0. */
+    boolean atLevel7() {
+      return level.getAsInt() >= Levels.OF_0_7;
+    }
+
     People people() {
       return new People(tokens.tokenList());
     }

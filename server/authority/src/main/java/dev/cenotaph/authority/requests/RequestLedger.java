@@ -135,7 +135,7 @@ final class RequestLedger {
   }
 
   /**
-   * The erasure is found under this request's ticket too, and is due by the earlier of their dates.
+   * The erasure is found under this request's ticket too, and takes the earlier of their dates.
    */
   void join(HeldRequest request, long position) {
     started(request, position);
@@ -148,6 +148,18 @@ final class RequestLedger {
         first.toBuilder()
             .setTicket(first.getTicket().isEmpty() ? request.getTicket() : first.getTicket())
             .setDueAtMs(Math.min(request.getDueAtMs(), RequestTerms.dueAtMs(first)));
+    if (host.atLevel7()) {
+      long firstAtMs =
+          first.getRequestedAtMs() != 0
+              ? first.getRequestedAtMs()
+              : find(first.getRequest()).map(HeldRequest::getAtMs).orElse(first.getAtMs());
+      if (request.getAtMs() < firstAtMs) {
+        both.setRequestedAtMs(request.getAtMs());
+      }
+      if (request.getMissedDueAtMs() != 0) {
+        both.setMissedDueAtMs(Math.min(request.getMissedDueAtMs(), RequestTerms.deadlineMs(first)));
+      }
+    }
     host.replaceIntents()
         .accept(
             Requester.newBuilder().setFirst(position).setLast(position).setIntent(both).build());
@@ -182,7 +194,8 @@ final class RequestLedger {
         .setBy(request.getBy())
         .setAtMs(atMs)
         .setTicket(request.getTicket())
-        .setDueAtMs(request.getDueAtMs());
+        .setDueAtMs(request.getDueAtMs())
+        .setMissedDueAtMs(request.getMissedDueAtMs());
   }
 
   static Event.Builder event(String type, HeldRequest request, Intent intent) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.requests;
 
+import dev.cenotaph.authority.state.v1.HeldRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.fences.Act;
@@ -51,6 +52,15 @@ public record RequestTerms(String ticket, long dueAtMs, String batchKey, int toF
    */
   public static long knownDueAtMs(Intent intent) {
     return undated(intent) ? intent.getDueAtMs() : dueAtMs(intent);
+  }
+
+  /** The date by which it is late: one that it has missed, or else {@link #knownDueAtMs}. */
+  public static long deadlineMs(Intent intent) {
+    return intent.getMissedDueAtMs() != 0 ? intent.getMissedDueAtMs() : knownDueAtMs(intent);
+  }
+
+  public static long deadlineMs(HeldRequest request) {
+    return request.getMissedDueAtMs() != 0 ? request.getMissedDueAtMs() : request.getDueAtMs();
   }
 
   /** Whether a request that is still open is overdue, or soon will be. */

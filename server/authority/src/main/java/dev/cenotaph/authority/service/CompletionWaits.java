@@ -68,7 +68,7 @@ final class CompletionWaits {
       Positions found =
           those(
               changed,
-              position -> view.isComplete(position, requireNonNull(subjects.get(position))));
+              position -> view.awaitsNoStore(position, requireNonNull(subjects.get(position))));
       if (!orSettled) {
         found = found.minus(view.catalog().weakened());
         Positions kept = those(found, view.catalog()::isRetained);

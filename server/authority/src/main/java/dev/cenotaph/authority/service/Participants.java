@@ -155,6 +155,10 @@ public final class Participants {
           && replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)) {
         fitted.getObservationsBuilder(i).clearSweptBeforeLoss();
       }
+      if (receipt.getObservations(i).getRechecked().hasRowsKept()
+          && replica.read(view -> view.controls().level() < Levels.OF_0_7).orElse(false)) {
+        fitted.getObservationsBuilder(i).getRecheckedBuilder().clearRowsKept();
+      }
       // Below that level, no hold can be on an erased subject.
       if (receipt.getObservations(i).getCalls().getAsksToExpireCount() > 0
           && replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)) {

@@ -44,7 +44,9 @@ public final class ControlRecords {
     HOLDS_BY_SUBJECT('A'),
     REQUESTS_BY_SUBJECT('B'),
     REQUESTS_BY_TICKET('C'),
-    ERASURES_BY_TICKET('D');
+    ERASURES_BY_TICKET('D'),
+    /** The erasures for which a store was called with an identifier that a live subject had too. */
+    CALLS_BY_SHARER('I');
 
     private final byte kind;
 

@@ -103,7 +103,7 @@ public final class FenceState {
             this::view);
     controls = new ControlLedger(summary.getControls(), table, host);
     calls = new CallLedger(log, controls, revision::next);
-    inspections = new InspectionLedger(records, log, orders, controls);
+    inspections = new InspectionLedger(records, log, orders, controls, custody);
     nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());
     shards = new ShardLedger(summary.getShardsMap());
     var copyLedger = new CopyLedger(nodes, custody, controls, orders, revision::stamp);
@@ -155,7 +155,9 @@ public final class FenceState {
     Command command = Io.call(() -> Command.parseFrom(encoded));
     int format = command.getFormat();
     checkFormat("command", format);
+    int earlierLevel = controls.levels().saved().getLevel();
     controls.levels().commandOf(format);
+    earlierLevel = followLevel(earlierLevel);
     List<Outcome.Builder> outcomes = new ArrayList<>();
     for (Change change : changesOf(command)) {
       long atMs = change.getAgreedAtMs() == 0 ? command.getAtMs() : change.getAgreedAtMs();
@@ -163,6 +165,7 @@ public final class FenceState {
       // A proposer may not have heard of a raise yet, and its command gets the new rules too.
       int level = format < Levels.FIRST ? format : controls.levels().saved().getLevel();
       outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, level)));
+      earlierLevel = followLevel(earlierLevel);
       stores.placeShards();
       nodes.followLeaseOrders(stores.registry(), orders.byStore());
     }
@@ -176,6 +179,15 @@ public final class FenceState {
             answer.addOutcomes(
                 outcome.setRevision(revision.now()).setPosition(log.position()).setMark(mark)));
     return answer.build().toByteString();
+  }
+
+  /** Gives the present level. */
+  private int followLevel(int earlier) {
+    int level = controls.levels().saved().getLevel();
+    if (earlier < Levels.OF_0_7 && level >= Levels.OF_0_7) {
+      inspections.reachedLevel7(stores.registry());
+    }
+    return level;
   }
 
   /**

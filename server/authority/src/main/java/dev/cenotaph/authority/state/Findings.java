@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.progress.Shortfalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.authority.placement.CopyRaise;
@@ -82,7 +83,7 @@ record Findings(Ledgers all, RegistryLedger stores) {
     if (!hosting.getLevel().equals(before)) {
       all.nodes()
           .startOver(
-              copyOf(store), "The store's level was raised from " + before, intent.getAtMs());
+              copyOf(store), Shortfalls.RAISED + before, intent.getAtMs());
     }
   }
 

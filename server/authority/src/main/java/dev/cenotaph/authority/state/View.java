@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.protocol.StoreLevel;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.primitives.Longs;
@@ -217,8 +218,8 @@ public final class View {
   }
 
   /** Whether the erasure at a position, which is this subject's, waits for no store. */
-  public boolean isComplete(long position, String subject) {
-    return completion.isComplete(position, subject);
+  public boolean awaitsNoStore(long position, String subject) {
+    return completion.awaitsNoStore(position, subject);
   }
 
   /** The stores that keep an erasure partial with rows that are newer than its tombstone. */
@@ -354,6 +355,17 @@ public final class View {
     return Optional.ofNullable(completion.registry().store(store))
         .filter(Registration::hasHosting)
         .map(Registration::getHosting);
+  }
+
+  /** The stores in service that the hubs serve behind guards. Only those can keep rows there. */
+  public List<String> fencedServices() {
+    return completion
+        .registry()
+        .active()
+        .filter(store -> store.hasHosting() && !store.getHosting().getKind().equals("s3"))
+        .filter(store -> StoreLevel.of(store.getHosting()) == StoreLevel.FENCED)
+        .map(Registration::getStore)
+        .toList();
   }
 
   /** The hubs' entry in the registry, which is not among the {@link #stores}. */

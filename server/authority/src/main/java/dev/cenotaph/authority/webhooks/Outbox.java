@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.webhooks;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -149,7 +150,7 @@ final class Outbox {
     Positions waiting = told.intersect(unsettled).minus(Positions.range(1, turn));
     Positions open = waiting.lowest(OPEN_PER_ROUND);
     long[] complete =
-        catalog.entries(open).stream().filter(catalog::isComplete).mapToLong(Entry::id).toArray();
+        catalog.entries(open).stream().filter(catalog::awaitsNoStore).mapToLong(Entry::id).toArray();
     Positions ready = share.choose(told.minus(unsettled).plus(Positions.of(complete)));
     offer(Feed.COMPLETED, ready, catalog.entries(ready).stream().flatMap(this::completedIfNews));
     return open.equals(waiting) ? 0 : open.last();
@@ -191,7 +192,7 @@ final class Outbox {
   }
 
   private Stream<Message> of(Event event) {
-    if (Set.of("retention_ended", "retention_abandoned").contains(event.getType())) {
+    if (event.getType().equals("retention_ended")) {
       return completedByTime(event);
     }
     String type = EVENT_TYPES.get(event.getType());
@@ -219,9 +220,16 @@ final class Outbox {
     long id = view.ids().positionOf(Long.parseLong(event.getDetailsOrThrow("erasure_id")));
     Entry entry = catalog.entries(Positions.of(id)).get(0);
     if (!isNews(event)
-        || !catalog.isComplete(entry)
-        || catalog.isRetained(id)
+        || !catalog.awaitsNoStore(entry)
         || !Feed.COMPLETED.done(passed.build()).contains(id)) {
+      return Stream.empty();
+    }
+    Erasure erasure = catalog.describe(entry);
+    long firstAtMs = erasure.getFirstCompletedAtMs();
+    // Rows that a restore brought back have gone once more.
+    boolean repeat =
+        event.containsDetails("again") && firstAtMs != 0 && firstAtMs < event.getAtMs();
+    if (repeat || erasure.getRetainedCount() > 0) {
       return Stream.empty();
     }
     Message message = completed(entry);
@@ -267,7 +275,9 @@ final class Outbox {
                           "rows",
                           kept.rows(),
                           "until",
-                          String.valueOf(kept.until())))
+                          String.valueOf(kept.until()),
+                          "held",
+                          kept.held()))
               .toList());
     }
     data.put("unconfirmed_stores", new TreeSet<>(erasure.getUnconfirmedStoresList()));
@@ -278,11 +288,15 @@ final class Outbox {
         Maps.toMap(
             erasure.getWeakerStoresList(), store -> erasure.getStoresOrThrow(store).getLevel()));
     data.put("nothing_found", erasure.getNothingFound());
-    String finished = erasure.getWeakerStoresCount() == 0 ? "erasure.completed" : "erasure.settled";
+    String finished =
+        ErasureState.of(erasure) == ErasureState.COMPLETE
+            ? "erasure.completed"
+            : "erasure.settled";
+    long firstAtMs = Math.max(erasure.getFirstAnsweredAtMs(), erasure.getFirstCompletedAtMs());
     long atMs =
         erasure.getStoresMap().values().stream()
             .mapToLong(StoreProgress::getVerifiedAtMs)
-            .reduce(Math.max(entry.intent().getAtMs(), erasure.getFirstCompletedAtMs()), Math::max);
+            .reduce(Math.max(entry.intent().getAtMs(), firstAtMs), Math::max);
     return new Message(
         new Message.Key(Feed.COMPLETED, entry.id()),
         erasure.getRetainedCount() > 0 ? "erasure.retained" : finished,

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.webhooks;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.Catalog.Entry;
 import dev.cenotaph.authority.fences.ErasureIds;
@@ -54,18 +55,19 @@ final class Reversals {
             .intersect(unsettled)
             .minus(Positions.range(1, after));
     Positions open = left.lowest(ERASURES_PER_MESSAGE);
-    Positions turned = ids(catalog, open.minus(partial), entry -> !catalog.isComplete(entry));
+    Positions turned = ids(catalog, open.minus(partial), entry -> !catalog.awaitsNoStore(entry));
     Positions back =
         settled
-            .plus(ids(catalog, open.intersect(partial), catalog::isComplete))
+            .plus(ids(catalog, open.intersect(partial), catalog::awaitsNoStore))
             .lowest(ERASURES_PER_MESSAGE);
     after = open.equals(left) ? 0 : open.last();
     if (turned.isEmpty() && back.isEmpty()) {
       return Optional.empty();
     }
     boolean toPartial = !turned.isEmpty();
-    Positions weaker = back.intersect(catalog.weakened());
-    back = weaker.isEmpty() ? back : weaker;
+    Positions onlySettled =
+        ids(catalog, back, entry -> catalog.stateOf(entry) == ErasureState.SETTLED);
+    back = onlySettled.isEmpty() ? back : onlySettled;
     return Optional.of(
         Reversal.newBuilder()
             .setNumber(done.getReversal().getNumber() + 1)
@@ -74,7 +76,7 @@ final class Reversals {
                     System.currentTimeMillis(), done.getReversal().getAtMs() + SEQUENCE_TICK_MS))
             .setEra(view.controls().saved().getRecoveredIn())
             .setToPartial(toPartial)
-            .setToSettled(!toPartial && !weaker.isEmpty())
+            .setToSettled(!toPartial && !onlySettled.isEmpty())
             .setErasures((toPartial ? turned : back).toMessage())
             .setPartial((toPartial ? partial.plus(turned) : partial.minus(back)).toMessage())
             .build());

@@ -69,14 +69,14 @@ class RecoveryEpochTest {
   void onlyTheSurveyedProcessGoesOnAndItsWordCountsOnlyOnceItHasRejoined() throws IOException {
     assertThat(view().standing(RUNNING)).isEqualTo(Standing.RECOVERED);
     assertThat(confirm(RUNNING)).isEqualTo(Standing.RECOVERED);
-    assertThat(view().isComplete(1, "ann")).isFalse();
+    assertThat(view().awaitsNoStore(1, "ann")).isFalse();
     assertThat(start(OLD_BOOT, -1).getStanding()).isEqualTo(Standing.SUPERSEDED);
 
     StartReply record = start(RUNNING_BOOT, -1);
     assertThat(record.getIncarnation()).isEqualTo(5);
     assertThat(confirm(RUNNING.toBuilder().setEra(record.getEra()).build()))
         .isEqualTo(Standing.CURRENT);
-    assertThat(view().isComplete(1, "ann")).isTrue();
+    assertThat(view().awaitsNoStore(1, "ann")).isTrue();
   }
 
   @Test
@@ -91,15 +91,15 @@ class RecoveryEpochTest {
   @Test
   void aConfirmationFromBeforeARecoveryCountsOnlyOnceItIsMadeAgain() throws IOException {
     confirm(RUNNING.toBuilder().setEra(start(RUNNING_BOOT, -1).getEra()).build());
-    assertThat(view().isComplete(1, "ann")).isTrue();
+    assertThat(view().awaitsNoStore(1, "ann")).isTrue();
 
     apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(2000)));
 
-    assertThat(view().isComplete(1, "ann")).isFalse();
+    assertThat(view().awaitsNoStore(1, "ann")).isFalse();
     StartReply record = start(33, 5);
     assertThat(Positions.from(record.getCustody().getDoubted())).isEqualTo(Positions.of(1));
     confirm(RUNNING.toBuilder().setNumber(6).setEra(record.getEra()).build());
-    assertThat(view().isComplete(1, "ann")).isTrue();
+    assertThat(view().awaitsNoStore(1, "ann")).isTrue();
   }
 
   @Test

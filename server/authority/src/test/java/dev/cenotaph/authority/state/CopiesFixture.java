@@ -182,7 +182,7 @@ public abstract class CopiesFixture {
     Erasure erasure = erasure(id);
     boolean complete = erasure.getPendingNodesCount() == 0;
     assertThat(erasure.getPendingStoresList().isEmpty()).isEqualTo(complete);
-    assertThat(complete).isEqualTo(read(view -> view.isComplete(id, erasure.getSubject())));
+    assertThat(complete).isEqualTo(read(view -> view.awaitsNoStore(id, erasure.getSubject())));
     assertThat(census.count(this::look, now).partial())
         .isEqualTo(
             all().stream().filter(each -> erasure(each).getPendingStoresCount() > 0).count());

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 public final class HoldCommands {
   @Command(
       name = "place",
-      description = "Keep a subject's data. It is refused if the subject is already erased.",
+      description = "Keep a subject's data. Of an erased subject, it saves only the kept rows that have a date.",
       footer =
           "  cenotaph hold place cus-1042 --reason 'Case 27-114' --expires 2030-01-01T00:00:00Z --dir run")
   static final class Place extends ClusterCommand {
@@ -65,6 +65,7 @@ public final class HoldCommands {
                   hold.path("id").asText(),
                   subject,
                   hold.path("expires_at").asText("it is lifted")));
+      hold.path("cautions").forEach(caution -> remarks().println("Warning: " + caution.asText()));
       if (!hold.path("warnings").isEmpty()) {
         remarks()
             .printf(
@@ -178,7 +179,7 @@ public final class HoldCommands {
   @Command(
       name = "lift",
       description =
-          "End a hold. If it is the subject's last, a waiting erasure starts as soon as the brakes let it.",
+          "End a hold. If it is the subject's last, a waiting erasure starts as soon as the brakes let it, and kept rows that are past their date are deleted.",
       footer = "  cenotaph hold lift 3 --dir run")
   static final class Lift extends ClusterCommand {
     @Parameters(paramLabel = "ID", description = "The hold's id.")

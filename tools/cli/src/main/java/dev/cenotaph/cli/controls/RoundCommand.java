@@ -1,5 +1,6 @@
 package dev.cenotaph.cli.controls;
 
+import dev.cenotaph.cli.remote.InspectionText;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
@@ -46,9 +47,9 @@ final class RoundCommand extends StoreCommands.OneStore {
         continue;
       }
       JsonNode own = erasure.path("stores").path(store);
-      String why = own.path("last_error").asText(own.path("waiting_for").asText(""));
+      String why = InspectionText.whyPending(own);
       if (!why.isEmpty() && !why.equals(said)) {
-        progress().println("Waiting: " + why);
+        progress().println("Not yet: " + why);
         said = why;
       }
       Thread.sleep(POLL.toMillis());

@@ -286,6 +286,7 @@ public final class EraseCommand extends ClusterCommand {
     Multiset<String> states = HashMultiset.create();
     AtomicInteger foundNowhere = new AtomicInteger();
     AtomicInteger retained = new AtomicInteger();
+    AtomicInteger unacknowledged = new AtomicInteger();
     erasure.report(
         httpApi(),
         verdict -> {
@@ -296,6 +297,7 @@ public final class EraseCommand extends ClusterCommand {
         verdict -> {
           states.add(verdict.state());
           retained.addAndGet(verdict.waitsOnlyForKeptRows() ? 1 : 0);
+          unacknowledged.addAndGet(verdict.awaitsGuards() ? 1 : 0);
           foundNowhere.addAndGet(verdict.nothingFound() ? 1 : 0);
           print(verdict, verdict.describe());
         });
@@ -346,6 +348,15 @@ public final class EraseCommand extends ClusterCommand {
     }
     if (waits() && partial > 0) {
       throw new Failure(Failure.Kind.PARTIAL, tally + " The cluster keeps retrying.");
+    }
+    if (unacknowledged.get() > 0) {
+      throw new Failure(
+          Failure.Kind.UNAVAILABLE,
+          String.format(
+              Locale.ROOT,
+              "%s %,d in force, but NOT acknowledged yet. Run the same command again to see.",
+              tally,
+              unacknowledged.get()));
     }
     if (waits() && retained.get() > 0) {
       throw new Failure(

@@ -156,7 +156,8 @@ final class ErasureText {
                 Collectors.joining(
                     "",
                     head,
-                    request.path("state").asText().equals("waiting")
+                    !request.path("state").asText().equals("cancelled")
+                            && request.at("/batch/state").asText().matches("waiting|needs_approval")
                         ? "\n  " + BrakeText.batch(request.path("batch"))
                         : ""))
         + "\n"
@@ -195,11 +196,7 @@ final class ErasureText {
       return "not yet: the store is at work, and is asked again at "
           + progress.path("retry_at").asText();
     }
-    if (progress.has("waiting_for") && !progress.hasNonNull("last_error")) {
-      return "not yet: waiting for " + progress.get("waiting_for").asText();
-    }
-    return progress.hasNonNull("last_error")
-        ? "not yet: " + progress.get("last_error").asText()
-        : "not yet";
+    String why = InspectionText.whyPending(progress);
+    return why.isEmpty() ? "not yet" : "not yet: " + why;
   }
 }

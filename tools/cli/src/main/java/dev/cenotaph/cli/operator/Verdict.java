@@ -117,7 +117,7 @@ record Verdict(
         ErasureText.names(erasure.path("weaker_stores")),
         null,
         keptDueAt(answer),
-        answer.getAwaitsGuards() && !pending.isEmpty());
+        erasure.path("awaits_guards").asBoolean());
   }
 
   /**

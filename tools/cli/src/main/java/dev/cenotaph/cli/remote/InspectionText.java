@@ -1,5 +1,8 @@
 package dev.cenotaph.cli.remote;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import dev.cenotaph.proof.CertificateWords;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
@@ -21,14 +24,23 @@ public final class InspectionText {
         .valueStream()
         .map(
             kept ->
-                "%s keeps %s of %s until %s (%s)."
+                "%s keeps %s of %s until %s%s (%s)."
                     .formatted(
                         text(kept, "store"),
                         rows(kept.path("rows").asLong()),
                         text(kept, "table"),
                         until(kept, "until"),
+                        CertificateWords.beyondTheDate(kept),
                         text(kept, "why")))
         .toList();
+  }
+
+  /** A store's last error and what it waits for, from its progress. Empty if it gives neither. */
+  public static String whyPending(JsonNode progress) {
+    String awaited = text(progress, "waiting_for");
+    return Stream.of(text(progress, "last_error"), awaited.isEmpty() ? "" : "waiting for " + awaited)
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   public static long rowsKept(JsonNode retained) {
@@ -108,7 +120,7 @@ public final class InspectionText {
     }
   }
 
-  /** A service gives no date for the rows that it keeps. */
+  /** A service need not give a date for the rows that it keeps. */
   private static String until(JsonNode kept, String member) {
     return kept.hasNonNull(member) ? text(kept, member) : "its owner deletes them";
   }

@@ -1,12 +1,12 @@
 package dev.cenotaph.authority.fences.api;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
-import dev.cenotaph.authority.fences.api.ErasureView.State;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.core.Positions;
 import io.javalin.http.Context;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param untilMs the first time that is too late
  */
 record ErasureFilter(
-    @Nullable State state,
+    @Nullable ErasureState state,
     boolean anyState,
     String subject,
     String ticket,
@@ -57,7 +57,7 @@ record ErasureFilter(
     String retained = parameter(context, "retained", "true|false", "a truth value");
     boolean any = state.equals("any");
     return new ErasureFilter(
-        any || state.isEmpty() ? null : State.valueOf(state.toUpperCase(Locale.ROOT)),
+        any || state.isEmpty() ? null : ErasureState.valueOf(state.toUpperCase(Locale.ROOT)),
         any,
         Calls.subjectFilter(context),
         ticket,
@@ -69,18 +69,18 @@ record ErasureFilter(
   }
 
   /** The numbers of the held, waiting and cancelled requests that may match. */
-  Positions requests(HoldBook book, Positions braked) {
+  Positions requests(HoldBook book, Positions waiting) {
     Positions numbers = Positions.NONE;
     if (ids != null) {
       return numbers;
     }
-    if (allows(State.HELD)) {
-      numbers = book.numbers().waiting().minus(braked);
+    if (allows(ErasureState.HELD)) {
+      numbers = book.numbers().waiting().minus(waiting);
     }
-    if (allows(State.WAITING)) {
-      numbers = numbers.plus(braked);
+    if (allows(ErasureState.WAITING)) {
+      numbers = numbers.plus(waiting);
     }
-    if (anyState || state == State.CANCELLED || (state == null && !subject.isEmpty())) {
+    if (anyState || state == ErasureState.CANCELLED || (state == null && !subject.isEmpty())) {
       numbers = numbers.plus(book.numbers().cancelled());
     }
     numbers = subject.isEmpty() ? numbers : numbers.intersect(book.requestsOf(subject));
@@ -92,21 +92,21 @@ record ErasureFilter(
    * highest {@code most} and the one after them are sure to be there.
    */
   Positions positions(Catalog catalog, long through, int most) {
-    if (!allows(State.PARTIAL) && !allows(State.SETTLED) && !allows(State.COMPLETE)) {
+    if (!allows(ErasureState.PARTIAL) && !allows(ErasureState.SETTLED) && !allows(ErasureState.COMPLETE)) {
       return Positions.NONE;
     }
     Positions positions = catalog.mayDateFrom(Positions.range(1, through), sinceMs, untilMs);
     positions = subject.isEmpty() ? positions : positions.intersect(catalog.of(subject));
     positions = ids == null ? positions : positions.intersect(catalog.ids().positionsOf(ids));
-    if (state == State.COMPLETE) {
+    if (state == ErasureState.COMPLETE) {
       return positions.minus(catalog.unconfirmed().byStores()).minus(catalog.weakened());
     }
-    if (atRisk || state == State.PARTIAL) {
+    if (atRisk || state == ErasureState.PARTIAL) {
       return positions.intersect(catalog.unsettled());
     }
     boolean onlyRetained = Boolean.TRUE.equals(retained);
     // A subject, a ticket or ids leave few enough to look at one by one.
-    if ((state != State.SETTLED && !onlyRetained)
+    if ((state != ErasureState.SETTLED && !onlyRetained)
         || !subject.isEmpty()
         || !ticket.isEmpty()
         || ids != null) {
@@ -119,7 +119,7 @@ record ErasureFilter(
             : kept.plus(catalog.weakened().minus(catalog.unconfirmed().byStores())));
   }
 
-  boolean matches(State actual, boolean onlyKeptRows, long requestedAtMs, long dueAtMs) {
+  boolean matches(ErasureState actual, boolean onlyKeptRows, long requestedAtMs, long dueAtMs) {
     return allows(actual)
         && requestedAtMs >= sinceMs
         && requestedAtMs < untilMs
@@ -127,7 +127,7 @@ record ErasureFilter(
         && (!atRisk || (!onlyKeptRows && actual.atRisk(dueAtMs)));
   }
 
-  private boolean allows(State wanted) {
+  private boolean allows(ErasureState wanted) {
     return state == null || state == wanted;
   }
 

@@ -1,12 +1,13 @@
 package dev.cenotaph.authority.fences.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.cenotaph.authority.fences.ErasureState;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.Catalog.Entry;
 import dev.cenotaph.authority.fences.PartialCensus;
-import dev.cenotaph.authority.fences.api.ErasureView.State;
 import dev.cenotaph.authority.hosting.SettledCensus;
 import dev.cenotaph.authority.progress.api.RetainedView;
 import dev.cenotaph.authority.requests.BrakeBook;
@@ -49,7 +50,7 @@ final class ErasureListing {
       String id,
       String subject,
       @Nullable Long generation,
-      State state,
+      ErasureState state,
       List<String> pendingStores,
       List<String> weakerStores,
       String requestedBy,
@@ -64,7 +65,8 @@ final class ErasureListing {
       boolean nothingFound,
       @Nullable String reopenedAt,
       List<RetainedView> retained,
-      List<WrittenOffView> writtenOffDisks) {}
+      List<WrittenOffView> writtenOffDisks,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsGuards) {}
 
   /** {@code retained} are those of the settled ones that wait only for kept rows. */
   record Counts(
@@ -106,7 +108,7 @@ final class ErasureListing {
               view ->
                   from.request > 0
                       ? requests(view, filter, from, wanted)
-                      : erasures(view.catalog(), filter, from.position, wanted, stretch));
+                      : erasures(view, filter, from.position, wanted, stretch));
       items.addAll(search.items);
     }
     String next = search.over() ? null : search.request + "-" + search.position;
@@ -126,15 +128,15 @@ final class ErasureListing {
             : finished;
     ControlView now = read(View::controls);
     HoldBook.Numbers requests = now.holds().numbers();
-    long braked = now.brakes().braked().size();
+    long waiting = ErasureState.waiting(now).size();
     Bodies.write(
         context,
         new Counts(
             partial.partial(),
             settled + retained,
             finished - settled,
-            requests.waiting().size() - braked,
-            braked,
+            requests.waiting().size() - waiting,
+            waiting,
             requests.cancelled().size(),
             partial.atRisk() + requestCensus.atRisk(this::readState, nowMs),
             retained));
@@ -142,14 +144,14 @@ final class ErasureListing {
 
   private static Search requests(View view, ErasureFilter filter, Search from, int wanted) {
     HoldBook book = view.controls().holds();
-    Positions braked = view.controls().brakes().braked();
-    Positions left = filter.requests(book, braked).intersect(Positions.range(1, from.request));
+    Positions waiting = ErasureState.waiting(view.controls());
+    Positions left = filter.requests(book, waiting).intersect(Positions.range(1, from.request));
     List<Item> items = new ArrayList<>();
     long next = 0;
     long[] numbers = left.highest(STRETCH).stream().toArray();
     for (int i = numbers.length - 1; i >= 0 && items.size() < wanted; i--) {
       HeldRequest request = book.request(numbers[i]).orElseThrow();
-      State state = State.of(request, braked);
+      ErasureState state = ErasureState.of(request, waiting);
       if (filter.matches(state, false, request.getAtMs(), request.getDueAtMs())) {
         items.add(item(request, state, book));
       }
@@ -159,7 +161,9 @@ final class ErasureListing {
   }
 
   private static Search erasures(
-      Catalog catalog, ErasureFilter filter, long through, int wanted, int most) {
+      View view, ErasureFilter filter, long through, int wanted, int most) {
+    Catalog catalog = view.catalog();
+    long guardedThrough = view.guardedThrough();
     Positions left = filter.positions(catalog, through, most);
     Positions stretch =
         filter.ticket().isEmpty()
@@ -168,31 +172,28 @@ final class ErasureListing {
     long next = stretch.size() < most ? 0 : stretch.lowest(1).last() - 1;
     List<Item> items = new ArrayList<>();
     for (Entry entry : Lists.reverse(catalog.entries(stretch.intersect(left)))) {
-      boolean pending = !catalog.isComplete(entry);
-      boolean retained = !pending && catalog.isRetained(entry.id());
-      State finished =
-          retained || catalog.hasWeakerStore(entry.id()) ? State.SETTLED : State.COMPLETE;
-      State state = pending ? State.PARTIAL : finished;
+      ErasureState state = catalog.stateOf(entry);
+      boolean retained = state == ErasureState.SETTLED && catalog.isRetained(entry.id());
       if (filter.matches(
           state, retained, catalog.requestedAtMs(entry), RequestTerms.dueAtMs(entry.intent()))) {
         if (items.size() == wanted) {
           next = entry.id();
           break;
         }
-        items.add(item(entry, catalog));
+        items.add(item(entry, catalog, entry.id() > guardedThrough));
       }
     }
     return new Search(0, left.intersect(Positions.range(1, next)).last(), items);
   }
 
-  private static Item item(Entry entry, Catalog catalog) {
+  private static Item item(Entry entry, Catalog catalog, boolean awaitsGuards) {
     long dueAtMs = RequestTerms.knownDueAtMs(entry.intent());
     Erasure erasure = catalog.summary(entry);
     return new Item(
         catalog.ids().textAt(entry.id()),
         entry.subject(),
         entry.generation(),
-        State.of(erasure),
+        ErasureState.of(erasure),
         erasure.getPendingStoresList(),
         erasure.getWeakerStoresList(),
         entry.intent().getBy(),
@@ -207,10 +208,11 @@ final class ErasureListing {
         erasure.getNothingFound(),
         Calls.time(erasure.getReopenedAtMs()),
         RetainedView.of(erasure),
-        WrittenOffView.of(erasure.getWrittenOffDisksList()));
+        WrittenOffView.of(erasure.getWrittenOffDisksList()),
+        awaitsGuards);
   }
 
-  private static Item item(HeldRequest request, State state, HoldBook book) {
+  private static Item item(HeldRequest request, ErasureState state, HoldBook book) {
     return new Item(
         HoldBook.requestId(request.getNumber()),
         request.getSubject(),
@@ -224,7 +226,7 @@ final class ErasureListing {
         Calls.time(request.getDueAtMs()),
         state.atRisk(request.getDueAtMs()),
         false,
-        state != State.CANCELLED
+        state != ErasureState.CANCELLED
             ? book.activeOn(request.getSubject()).stream().map(Hold::getReason).toList()
             : List.of(),
         request.getBatch() == 0 ? null : BrakeBook.batchId(request.getBatch()),
@@ -232,7 +234,8 @@ final class ErasureListing {
         false,
         null,
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   private static long lastRequest(View view) {

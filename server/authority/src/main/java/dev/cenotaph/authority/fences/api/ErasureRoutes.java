@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.fences.api;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -166,7 +167,7 @@ public final class ErasureRoutes {
     if (now.generation() != null) {
       return "The request had to wait, and has since become erasure " + now.id() + ".";
     }
-    if (now.state() == ErasureView.State.CANCELLED) {
+    if (now.state() == ErasureState.CANCELLED) {
       return "The request had to wait, and has since been cancelled. It erases nothing.";
     }
     return reason.equals("held")
@@ -271,7 +272,7 @@ public final class ErasureRoutes {
     }
     boolean finished =
         erasure.generation() != null
-            && (erasure.pendingStores().isEmpty() || erasure.firstCompletedAt() != null);
+            && (erasure.pendingStores().isEmpty() || erasure.firstAnsweredAt() != null);
     return finished ? controls.refuse(control, caller, FINISHED) : controls.change(control, caller);
   }
 

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.fences.api;
 
+import dev.cenotaph.protocol.v1.RetainedRows;
+import dev.cenotaph.authority.fences.ErasureState;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Ascii;
@@ -47,7 +49,7 @@ public record ErasureView(
     String id,
     String subject,
     @Nullable Long generation,
-    State state,
+    ErasureState state,
     List<String> pendingStores,
     List<String> pendingNodes,
     List<String> awaitedStores,
@@ -75,41 +77,6 @@ public record ErasureView(
     List<RetainedView> retained,
     List<WrittenOffView> writtenOffDisks) {
 
-  enum State {
-    @JsonProperty("partial")
-    PARTIAL,
-    @JsonProperty("settled")
-    SETTLED,
-    @JsonProperty("complete")
-    COMPLETE,
-    @JsonProperty("held")
-    HELD,
-    @JsonProperty("waiting")
-    WAITING,
-    @JsonProperty("cancelled")
-    CANCELLED;
-
-    static State of(Erasure erasure) {
-      if (erasure.getPendingStoresCount() > 0) {
-        return PARTIAL;
-      }
-      return erasure.getWeakerStoresCount() + erasure.getRetainedCount() == 0 ? COMPLETE : SETTLED;
-    }
-
-    /** {@code braked} has the requests that wait in a batch. */
-    static State of(HeldRequest request, Positions braked) {
-      if (request.getCancelledAtMs() != 0) {
-        return CANCELLED;
-      }
-      return braked.contains(request.getNumber()) ? WAITING : HELD;
-    }
-
-    boolean atRisk(long dueAtMs) {
-      return (this == PARTIAL || this == HELD || this == WAITING)
-          && RequestTerms.atRisk(dueAtMs, System.currentTimeMillis());
-    }
-  }
-
   /** {@code retired} says that the store is no longer waited for, which is no confirmation. */
   record Progress(
       long rowsRemoved,
@@ -129,11 +96,6 @@ public record ErasureView(
       boolean notChecked,
       @Nullable String reference,
       @Nullable String attestedBy) {}
-
-  /** As the API spells it. */
-  public static String stateOf(Erasure erasure) {
-    return Ascii.toLowerCase(State.of(erasure).name());
-  }
 
   /** Takes either kind of id. That of a held request leads to its erasure once it has started. */
   public static Optional<ErasureView> find(View view, String id) {
@@ -158,13 +120,15 @@ public record ErasureView(
    */
   static boolean atRisk(Erasure erasure, Intent intent) {
     return erasure.getPendingStoresCount() > 0
-        && State.PARTIAL.atRisk(RequestTerms.dueAtMs(intent));
+        && ErasureState.PARTIAL.atRisk(RequestTerms.dueAtMs(intent));
   }
 
   /** Whether a store was still awaited at the due date, though none has been at some time since. */
   static boolean late(Catalog catalog, Entry entry) {
-    long dueAtMs = RequestTerms.dueAtMs(entry.intent());
-    return dueAtMs < System.currentTimeMillis() && catalog.settledAtMs(entry) > dueAtMs;
+    long dueAtMs = RequestTerms.deadlineMs(entry.intent());
+    return dueAtMs != 0
+        && dueAtMs < System.currentTimeMillis()
+        && catalog.firstAnsweredAtMs(entry) > dueAtMs;
   }
 
   /** See {@link Catalog#describeNew}. */
@@ -183,7 +147,7 @@ public record ErasureView(
     Intent intent = entry.intent();
     Map<String, Progress> stores = new TreeMap<>();
     erasure.getStoresMap().forEach((name, progress) -> stores.put(name, progress(progress)));
-    State state = State.of(erasure);
+    ErasureState state = ErasureState.of(erasure);
     return new ErasureView(
         catalog.ids().textAt(entry.id()),
         erasure.getSubject(),
@@ -206,7 +170,9 @@ public record ErasureView(
             .request(intent.getRequest())
             .flatMap(request -> BatchView.find(view, request.getBatch()))
             .orElse(null),
-        List.of(),
+        erasure.getRetainedList().stream().anyMatch(RetainedRows::getHeld)
+            ? holdsOn(entry.subject(), view)
+            : List.of(),
         false,
         List.of(),
         null,
@@ -223,7 +189,7 @@ public record ErasureView(
 
   private static ErasureView of(HeldRequest request, View view) {
     String id = HoldBook.requestId(request.getNumber());
-    State state = State.of(request, view.controls().brakes().braked());
+    ErasureState state = ErasureState.of(request, ErasureState.waiting(view.controls()));
     return new ErasureView(
         id,
         request.getSubject(),
@@ -242,11 +208,7 @@ public record ErasureView(
         false,
         id,
         BatchView.find(view, request.getBatch()).orElse(null),
-        state != State.CANCELLED
-            ? view.controls().holds().activeOn(request.getSubject()).stream()
-                .map(HoldView::of)
-                .toList()
-            : List.of(),
+        state != ErasureState.CANCELLED ? holdsOn(request.getSubject(), view) : List.of(),
         request.getRepeatedAtMs() != 0,
         view.controls().holds().waitingFor(request.getSubject()).stream()
             .map(other -> HoldBook.requestId(other.getNumber()))
@@ -262,6 +224,10 @@ public record ErasureView(
         null,
         List.of(),
         List.of());
+  }
+
+  private static List<HoldView> holdsOn(String subject, View view) {
+    return view.controls().holds().activeOn(subject).stream().map(HoldView::of).toList();
   }
 
   private static Progress progress(StoreProgress store) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.hosting.api;
 
+import java.util.stream.Stream;
 import dev.cenotaph.authority.fences.Act;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
@@ -18,14 +19,17 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Refuses a reopening that would pass erased rows off as new. A service's kept rows carry no
- * generation, and neither does a late write to a counted store, which is therefore counted again.
+ * generation, and neither does a late write to a counted store, so both are counted again.
  */
 public record ReopeningGuard(Authority authority, RegisteredStores stores)
     implements ReopeningCheck {
   private static final Duration PATIENCE = Duration.ofSeconds(12);
 
-  private record Doubts(List<String> keeping, List<String> counted) {
-    static final Doubts NONE = new Doubts(List.of(), List.of());
+  /** A fenced service that is down delays a reopening by this much, and its record then stands. */
+  private static final Duration PATIENCE_IF_FENCED = Duration.ofSeconds(2);
+
+  private record Doubts(List<String> keeping, List<String> counted, List<String> fenced) {
+    static final Doubts NONE = new Doubts(List.of(), List.of(), List.of());
   }
 
   private record Refusal(String why, boolean foundRows) {}
@@ -38,11 +42,10 @@ public record ReopeningGuard(Authority authority, RegisteredStores stores)
         .thenCompose(
             doubts -> {
               if (!doubts.keeping.isEmpty() && !repeatsLost) {
-                throw new ConflictException(
-                    String.join(", ", doubts.keeping)
-                        + " keeps rows of the subject, and could not tell them from new ones. Give the person a new subject id. Or have those rows deleted, run cenotaph recheck, and reopen once the erasure is complete");
+                throw new ConflictException(keepsRows(String.join(", ", doubts.keeping)));
               }
-              return countAgain(change.getSubject(), doubts.counted);
+              return countAgain(
+                  change.getSubject(), doubts.counted, repeatsLost ? List.of() : doubts.fenced);
             })
         .thenCompose(
             refusal ->
@@ -64,7 +67,7 @@ public record ReopeningGuard(Authority authority, RegisteredStores stores)
     return new Doubts(
         erasure.getRetainedList().stream()
             .map(RetainedRows::getStore)
-            .filter(store -> view.hosting(store).isPresent())
+            .filter(store -> view.hosting(store).isPresent() && !view.isRetired(store))
             .distinct()
             .toList(),
         view.storesInService().stream()
@@ -72,6 +75,9 @@ public record ReopeningGuard(Authority authority, RegisteredStores stores)
             .filter(
                 store ->
                     view.hosting(store).map(StoreLevel::of).equals(Optional.of(StoreLevel.COUNTED)))
+            .toList(),
+        view.fencedServices().stream()
+            .filter(store -> !erasure.getPendingStoresList().contains(store))
             .toList());
   }
 
@@ -80,11 +86,32 @@ public record ReopeningGuard(Authority authority, RegisteredStores stores)
     return now.getErased() && now.getGeneration() == change.getExpectedGeneration();
   }
 
-  private CompletableFuture<Optional<Refusal>> countAgain(String subject, List<String> counted) {
+  private CompletableFuture<Optional<Refusal>> countAgain(
+      String subject, List<String> counted, List<String> fenced) {
     List<CompletableFuture<Optional<Refusal>>> each =
-        counted.stream().map(store -> countAgain(subject, store)).toList();
+        Stream.concat(
+                counted.stream().map(store -> countAgain(subject, store)),
+                fenced.stream().map(store -> countKeptRows(subject, store)))
+            .toList();
     return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> each.stream().flatMap(one -> one.join().stream()).findFirst());
+  }
+
+  private static String keepsRows(String stores) {
+    return stores
+        + " keeps rows of the subject, and could not tell them from new ones. Give the person a new subject id. Or have those rows deleted, run cenotaph recheck, and reopen once the erasure is complete";
+  }
+
+  private CompletableFuture<Optional<Refusal>> countKeptRows(String subject, String store) {
+    return stores
+        .ask(store, reader -> reader.preview(subject, PATIENCE_IF_FENCED))
+        .handle(
+            (count, failure) ->
+                failure == null
+                        && count.getPreview().getTablesList().stream()
+                            .anyMatch(table -> table.getKept() > 0)
+                    ? Optional.of(new Refusal(keepsRows(store), /* foundRows= */ true))
+                    : Optional.empty());
   }
 
   private CompletableFuture<Optional<Refusal>> countAgain(String subject, String store) {

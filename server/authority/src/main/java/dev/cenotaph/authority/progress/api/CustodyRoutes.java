@@ -64,9 +64,10 @@ public final class CustodyRoutes {
               ? result.getError()
               : "The store has this id as " + String.join(", ", spellings);
       boolean failed = !error.isEmpty();
+      long kept = result.hasRowsKept() ? result.getRowsKept() : Leftover.keptRows(left);
       return new Result(
-          failed ? null : result.getRows() + Leftover.keptRows(left),
-          Leftover.keptRows(left),
+          failed ? null : result.getRows() + kept,
+          kept,
           Calls.time(store.getRecheck().getAtMs()),
           store.getRecheck().getNode(),
           failed ? error : null);

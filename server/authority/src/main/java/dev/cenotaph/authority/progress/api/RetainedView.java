@@ -1,22 +1,38 @@
 package dev.cenotaph.authority.progress.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.authority.api.Calls;
-import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.ErasureOrBuilder;
 import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.RetainedRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one table that a store keeps, as an erasure and its certificate show them. */
+/**
+ * The rows of one table that a store keeps, as an erasure and its certificate show them.
+ *
+ * @param until the rule's own date for the last of them
+ * @param held a legal hold keeps them beyond that
+ */
 public record RetainedView(
-    String store, String table, long rows, String why, @Nullable String until) {
-  public static RetainedView of(String store, Retained kept) {
-    return new RetainedView(
-        store, kept.getTable(), kept.getRows(), kept.getWhy(), Calls.time(kept.getUntilMs()));
+    String store,
+    String table,
+    long rows,
+    String why,
+    @Nullable String until,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean held) {
+  public static List<RetainedView> of(ErasureOrBuilder erasure) {
+    return erasure.getRetainedList().stream().map(RetainedView::of).toList();
   }
 
-  public static List<RetainedView> of(Erasure erasure) {
-    return erasure.getRetainedList().stream()
-        .map(one -> of(one.getStore(), one.getKept()))
-        .toList();
+  private static RetainedView of(RetainedRows rows) {
+    Retained kept = rows.getKept();
+    return new RetainedView(
+        rows.getStore(),
+        kept.getTable(),
+        kept.getRows(),
+        kept.getWhy(),
+        Calls.time(kept.getUntilMs()),
+        rows.getHeld());
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.requests.api;
 
+import dev.cenotaph.authority.fences.ErasureState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.api.Calls;
@@ -57,8 +58,8 @@ public final class BatchRoutes {
         context,
         view -> BatchView.members(view, view.controls().brakes().batch(batch).orElseThrow()),
         view -> {
-          Positions braked = view.controls().brakes().braked();
-          return number -> member(view, number, braked);
+          Positions waiting = ErasureState.waiting(view.controls());
+          return number -> member(view, number, waiting);
         });
   }
 
@@ -84,16 +85,14 @@ public final class BatchRoutes {
     show(context);
   }
 
-  private static Member member(View view, long number, Positions braked) {
+  private static Member member(View view, long number, Positions waiting) {
     HeldRequest request = view.controls().holds().request(number).orElseThrow();
     String id = HoldBook.requestId(number);
     if (request.getErasureId() != 0) {
       return new Member(
           id, request.getSubject(), "erased", view.ids().textAt(view.show(request.getErasureId())));
     }
-    String open = braked.contains(number) ? "waiting" : "held";
-    return new Member(
-        id, request.getSubject(), request.getCancelledAtMs() == 0 ? open : "cancelled", null);
+    return new Member(id, request.getSubject(), ErasureState.of(request, waiting).text(), null);
   }
 
   /** Oldest first. A cursor is the last number that was listed. */

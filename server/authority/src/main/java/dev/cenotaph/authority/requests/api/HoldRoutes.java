@@ -1,5 +1,10 @@
 package dev.cenotaph.authority.requests.api;
 
+import dev.cenotaph.authority.stores.api.RegisteredStores;
+import dev.cenotaph.protocol.v1.Erasure;
+import java.util.ArrayList;
+import java.util.TreeSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -40,6 +45,7 @@ public final class HoldRoutes {
   private final Authority authority;
   private final Controls controls;
   private final Previews previews;
+  private final RegisteredStores stores;
 
   record Request(
       @Nullable String subject,
@@ -59,7 +65,8 @@ public final class HoldRoutes {
       @Nullable String rollback,
       @Nullable String storesClosed) {}
 
-  public HoldRoutes(Authority authority, Previews previews) {
+  public HoldRoutes(Authority authority, Previews previews, RegisteredStores stores) {
+    this.stores = stores;
     this.previews = previews;
     this.authority = authority;
     controls = authority.controls();
@@ -84,8 +91,8 @@ public final class HoldRoutes {
             .build();
     boolean passed =
         request.expiresAt() != null && hold.getExpiresAtMs() <= System.currentTimeMillis();
-    KeptRowsHold kept =
-        Calls.await(controls.read(view -> KeptRowsHold.of(view, hold.getSubject())));
+    KeptRowsHold kept = keptRows(hold.getSubject());
+    Set<String> vendors = new TreeSet<>(vendorsAtWork(hold.getSubject()));
     Control.Builder place =
         Control.newBuilder().setPlace(hold.toBuilder().setOfKeptRows(kept.possible()));
     Requester caller = Calls.caller(context, request.literalIds());
@@ -97,16 +104,51 @@ public final class HoldRoutes {
     } catch (ConflictException e) {
       checkArgument(!PASSED.equals(e.getMessage()), PASSED);
       boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();
-      throw new Problem(409, e.getMessage() + kept.obstacle())
+      String obstacle = kept.possible() ? "" : String.join(" ", kept.cautions());
+      throw new Problem(409, e.getMessage() + (obstacle.isEmpty() ? "" : ". " + obstacle))
           .with("reason", erased ? "erased" : "refused");
     }
     long number = outcome.getNumber();
     Calls.await(controls.confirmed(outcome, "Hold " + number));
-    // A hold on a mistyped id leaves the real subject unprotected.
+    // No call begins after the hold, and one that it met may have ended by now.
+    vendors.addAll(vendorsAtWork(hold.getSubject()));
+    List<String> cautions = new ArrayList<>(kept.cautions());
+    if (!vendors.isEmpty()) {
+      cautions.add(
+          "%s was asked to erase another subject with the same identifier before this hold, and may delete this one's rows too. Tell its owner now."
+              .formatted(String.join(", ", vendors)));
+    }
     ObjectNode placed = Json.MAPPER.valueToTree(find(number));
+    placed.putPOJO("cautions", cautions);
+    // A hold on a mistyped id leaves the real subject unprotected.
     placed.putPOJO(
         "warnings", kept.possible() ? List.of() : previews.warningsIfAbsent(hold.getSubject()));
     Bodies.write(context.status(201).header("Location", "/v1/holds/" + number), placed);
+  }
+
+  private KeptRowsHold keptRows(String subject) {
+    record Erased(Erasure erasure, List<String> services, boolean unconfirmed) {}
+    return Calls.await(
+            controls.read(
+                view ->
+                    view.erasure(view.catalog().of(subject).last())
+                        .map(
+                            erasure ->
+                                new Erased(
+                                    erasure,
+                                    view.fencedServices(),
+                                    view.controls().holds().unconfirmed()))))
+        .map(
+            now ->
+                KeptRowsHold.of(
+                    now.erasure,
+                    store -> now.services.contains(store) || stores.hasAgent(store),
+                    now.unconfirmed))
+        .orElse(KeptRowsHold.NOT_ERASED);
+  }
+
+  private List<String> vendorsAtWork(String subject) {
+    return Calls.await(controls.read(view -> view.catalog().callsUnderWayForSharers(subject)));
   }
 
   private void show(Context context) {
@@ -118,7 +160,7 @@ public final class HoldRoutes {
             (view, hold) -> {
               ObjectNode shown = Json.MAPPER.valueToTree(HoldView.of(view, hold));
               return hold.getEndedAtMs() == 0
-                  ? shown.putPOJO("if_lifted", LiftView.of(view.controls(), hold))
+                  ? shown.putPOJO("if_lifted", LiftView.of(view, hold))
                   : shown;
             }));
   }

@@ -1,5 +1,10 @@
 package dev.cenotaph.authority.requests.api;
 
+import static java.util.stream.Collectors.joining;
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.v1.RetainedRows;
+import dev.cenotaph.authority.fences.Catalog;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.requests.People;
@@ -23,7 +28,8 @@ import java.util.StringJoiner;
 record LiftView(List<String> requestIds, String detail) {
   private static final String APPROVED = "another operator has approved it";
 
-  static LiftView of(ControlView controls, Hold hold) {
+  static LiftView of(View view, Hold hold) {
+    ControlView controls = view.controls();
     String subject = hold.getSubject();
     List<String> ids = new ArrayList<>();
     StringJoiner detail =
@@ -39,7 +45,37 @@ record LiftView(List<String> requestIds, String detail) {
                   + when(controls, request)
                   + ". An erasure cannot be undone.");
     }
-    return new LiftView(ids, detail.toString());
+    return new LiftView(ids, detail + keptRows(view, subject));
+  }
+
+  private static String keptRows(View view, String subject) {
+    Catalog catalog = view.catalog();
+    List<RetainedRows> held =
+        catalog.entries(catalog.of(subject)).stream()
+            .flatMap(entry -> catalog.summary(entry).getRetainedList().stream())
+            .filter(RetainedRows::getHeld)
+            .toList();
+    if (held.isEmpty()) {
+      return "";
+    }
+    if (view.controls().holds().activeOn(subject).size() > 1) {
+      return " Another hold will save the kept rows.";
+    }
+    long nowMs = System.currentTimeMillis();
+    return held.stream()
+        .map(
+            rows ->
+                "%s (%s%s)"
+                    .formatted(
+                        rows.getStore(),
+                        rows.getKept().getTable(),
+                        rows.getKept().getUntilMs() <= nowMs ? ", all past their date" : ""))
+        .distinct()
+        .collect(
+            joining(
+                ", ",
+                " This is the last hold on the kept rows in ",
+                ". Those that are past their date will be deleted now, and the rest on theirs. That cannot be undone."));
   }
 
   private static String when(ControlView controls, HeldRequest request) {
@@ -52,8 +88,11 @@ record LiftView(List<String> requestIds, String detail) {
             .contains(new People(controls.saved().getTokenList()).behind(request.getBy()));
     List<String> waits = new ArrayList<>();
     String limit = "";
+    int graceS = Policies.renewedGraceS(policy.getInForce(), request, batch);
     if (brakes.braked().contains(request.getNumber())) {
-      if (batch.getStartsAtMs() != 0) {
+      if (graceS != 0 && controls.level() >= Levels.OF_0_7) {
+        waits.add("a new grace period of " + graceS + " s is over");
+      } else if (batch.getStartsAtMs() != 0) {
         waits.add(
             "its grace period ends at "
                 + Instant.ofEpochMilli(batch.getStartsAtMs()).truncatedTo(ChronoUnit.SECONDS));
@@ -62,7 +101,6 @@ record LiftView(List<String> requestIds, String detail) {
         waits.add(APPROVED);
       }
     } else {
-      int graceS = Policies.renewedGraceS(policy.getInForce(), request, batch);
       if (graceS != 0) {
         waits.add("a new grace period of " + graceS + " s is over");
       }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.stores.api;
 
+import dev.cenotaph.protocol.config.StoreKind;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
@@ -86,6 +87,10 @@ public final class RegisteredStores {
 
   public Optional<StoreSpec> spec(String store) {
     return directory.spec(store);
+  }
+
+  public boolean hasAgent(String store) {
+    return spec(store).filter(spec -> spec.kind() == StoreKind.EXTERNAL).isPresent();
   }
 
   /** Calls a store. Having no address for it fails the future, like any other failure. */

@@ -3,29 +3,45 @@ package dev.cenotaph.authority.requests.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.protocol.v1.Erasure;
-import dev.cenotaph.protocol.v1.StoreProgress;
 import org.junit.jupiter.api.Test;
 
+/** The store "kv" can keep no rows, and all others can. */
 class KeptRowsHoldTest {
-  private static KeptRowsHold whileWaitingFor(String store, String level) {
-    Erasure.Builder erasure =
-        Erasure.newBuilder()
-            .addPendingStores(store)
-            .putStores(store, StoreProgress.newBuilder().setLevel(level).build());
-    erasure.addRetainedBuilder().setStore("bank").getKeptBuilder().setTable("ledger").setUntilMs(1);
-    return KeptRowsHold.of(erasure.build());
+  private final Erasure.Builder erasure = Erasure.newBuilder();
+
+  private void keep(String store, long untilMs) {
+    erasure.addRetainedBuilder().setStore(store).getKeptBuilder().setTable("t").setUntilMs(untilMs);
+  }
+
+  private KeptRowsHold hold(boolean unconfirmed) {
+    return KeptRowsHold.of(erasure.build(), store -> !store.equals("kv"), unconfirmed);
   }
 
   @Test
-  void aStoreThatHasNotSaidWhatItKeepsStopsTheHold() {
-    KeptRowsHold hold = whileWaitingFor("crm", "fenced");
-    assertThat(hold.possible()).isFalse();
-    assertThat(hold.obstacle()).contains("crm");
+  void itIsAcceptedWhileItCanSaveAnyRowAndNamesThoseThatItMayNot() {
+    keep("bank", 1);
+    keep("billing", 0);
+    erasure.addPendingStores("crm").addPendingStores("kv");
+
+    assertThat(hold(false).possible()).isTrue();
+    assertThat(String.join(" ", hold(false).cautions()))
+        .contains("erased already", "billing (t)", "waits for crm,")
+        .doesNotContain("bank", "kv");
   }
 
   @Test
-  void aStoreThatHasListedItsKeptRowsOrCannotListAnyDoesNot() {
-    assertThat(whileWaitingFor("bank", "fenced").possible()).isTrue();
-    assertThat(whileWaitingFor("vendor", "attested").possible()).isTrue();
+  void itIsAcceptedWhileAStoreHasYetToSayWhatItKeeps() {
+    erasure.addPendingStores("bank");
+    assertThat(hold(false).possible()).isTrue();
+  }
+
+  @Test
+  void itIsRefusedIfItCanSaveNothingUnlessARecoveryMayHaveLostTheRecord() {
+    keep("billing", 0);
+    erasure.addPendingStores("kv");
+
+    assertThat(hold(false).possible()).isFalse();
+    assertThat(hold(false).cautions()).singleElement().asString().contains("billing (t)");
+    assertThat(hold(true).possible()).isTrue();
   }
 }
