@@ -62,6 +62,8 @@ declare global {
     query: Record<string, string>;
     signal: AbortSignal;
     operator: boolean;
+    /** That of the token. */
+    name: string;
     pulse: ReturnType<typeof import("../src/main/resources/console/pulse.js").startPulse>;
   };
 

@@ -102,7 +102,7 @@ function showConsole(me) {
     const query = Object.fromEntries(new URLSearchParams(search));
     content.replaceChildren(
       page
-        ? page({ id, query, signal: visit.signal, operator, pulse })
+        ? page({ id, query, signal: visit.signal, operator, name: me.name, pulse })
         : stack(heading("No such page")),
     );
     links.forEach((link, i) => (link.ariaCurrent = sections[i] === section ? "page" : null));

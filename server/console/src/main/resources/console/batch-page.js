@@ -1,8 +1,8 @@
 import { change, get, listing } from "./api.js";
 import { h, update } from "./dom.js";
 import { summaries } from "./file-list.js";
-import { count, moment, number } from "./format.js";
-import { button, confirmation, lastingToast } from "./forms.js";
+import { count, hasPassed, moment, number } from "./format.js";
+import { button, confirmation, freshConfirmation, lastingToast } from "./forms.js";
 import { remoteList } from "./lists.js";
 import { live } from "./live.js";
 import {
@@ -48,14 +48,14 @@ const tooLate = ({ id, erased }) =>
   `Batch ${id} was cancelled too late for ${count(erased, "subject")}. An erasure that has started cannot be undone.`;
 
 /** @param {Visit} visit */
-export function batchPage({ id, signal, operator }) {
+export function batchPage({ id, signal, operator, name }) {
   const [summary, controls] = [stack(), row()];
   const refresh = live({
     signal,
     pauseMs: 1000,
     load: () => get(`/v1/batches/${id}`),
     show(batch) {
-      update(controls, operator && actions(batch, refresh));
+      update(controls, operator && actions(batch, name, refresh));
       update(
         summary,
         card(
@@ -67,7 +67,7 @@ export function batchPage({ id, signal, operator }) {
             Ticket: batch.ticket,
             "Requested by": batch.requested_by,
             Requested: moment(batch.requested_at),
-            "Grace ends": moment(batch.starts_at),
+            [hasPassed(batch.starts_at) ? "Grace ended" : "Grace ends"]: moment(batch.starts_at),
             "Approved by": batch.approved_by,
             "Cancelled by": batch.cancelled_by,
           }),
@@ -115,23 +115,21 @@ export function approvalWords({ requested_by, starts_at }, subjects, held) {
 }
 
 /** @param {Batch} batch */
-function actions(batch, refresh) {
+function actions(batch, name, refresh) {
   const { id, state, waiting, repeats } = batch;
   const open = waiting + batch.moved + batch.held;
   async function approve() {
-    const title = `Approve erasing ${count(waiting, "subject")}?`;
-    if (
-      !(await confirmation({
-        title,
-        text:
-          approvalWords(batch, waiting, batch.also_held) +
-          (batch.growing ? ` ${GROWING} They will need an approval of their own.` : ""),
-        typed: String(waiting),
-        verb: "Approve",
-      }))
-    )
-      return;
-    await change(`/v1/batches/${id}/approve?subjects=${batch.subjects}`);
+    const question = (now) => ({
+      title: `Approve erasing ${count(now.waiting, "subject")}?`,
+      text:
+        approvalWords(now, now.waiting, now.also_held) +
+        (now.growing ? ` ${GROWING} They will need an approval of their own.` : ""),
+      typed: String(now.waiting),
+      verb: "Approve",
+    });
+    const seen = await freshConfirmation(() => get(`/v1/batches/${id}`), question);
+    if (!seen) return;
+    await change(`/v1/batches/${id}/approve?subjects=${seen.subjects}`);
     await refresh();
   }
   async function cancel() {
@@ -146,7 +144,9 @@ function actions(batch, refresh) {
     await refresh();
   }
   return [
-    state === "needs_approval" && button("Approve batch…", approve, { class: "danger" }),
+    state === "needs_approval" &&
+      batch.requested_by !== name &&
+      button("Approve batch…", approve, { class: "danger" }),
     state !== "cancelled" && open > 0 && button("Cancel batch…", cancel),
   ];
 }

@@ -1,14 +1,14 @@
-import { change, order } from "./api.js";
+import { change, get, order } from "./api.js";
 import { approvalWords, REPEATS_END } from "./batch-page.js";
 import { endOfDay, some } from "./format.js";
-import { button, confirmation, input, toast } from "./forms.js";
+import { button, confirmation, freshConfirmation, input, toast } from "./forms.js";
 
 /**
  * The buttons of an erasure's page.
  *
  * @param {Erasure} erasure
  */
-export function erasureActions(erasure, refresh) {
+export function erasureActions(erasure, name, refresh) {
   const { id, subject, state, generation, pending_stores, batch } = erasure;
   const waits = state === "held" || state === "waiting";
   const pending = pending_stores.length > 0;
@@ -36,11 +36,16 @@ export function erasureActions(erasure, refresh) {
     verb: "Change date",
     tone: "primary",
   });
-  const approval = () => ({
-    title: `Approve erasing ${subject}?`,
-    text: approvalWords(batch, 1, Math.min(1, erasure.holds.length)),
-    verb: "Approve",
-  });
+  async function approve() {
+    const question = (now) => ({
+      title: `Approve erasing ${subject}?`,
+      text: approvalWords(now.batch, 1, Math.min(1, now.holds.length)),
+      verb: "Approve",
+    });
+    if (!(await freshConfirmation(() => get(`/v1/erasures/${id}`), question))) return;
+    await change(`/v1/erasures/${id}/approve`);
+    await refresh();
+  }
   const withdrawal = () => ({
     title: `Withdraw request ${id}?`,
     text:
@@ -60,13 +65,14 @@ export function erasureActions(erasure, refresh) {
   });
   return [
     pending && button("Retry now", retry),
-    (waits || (pending && !erasure.first_completed_at)) &&
+    (waits || (pending && !erasure.first_answered_at)) &&
       asking("Change due date…", dueDate, ({ due, reason }) =>
         change(`/v1/erasures/${id}/due-date`, { due_at: endOfDay(due), reason }),
       ),
-    state === "waiting" &&
-      batch.state === "needs_approval" &&
-      asking("Approve this request…", approval, () => change(`/v1/erasures/${id}/approve`)),
+    waits &&
+      batch?.state === "needs_approval" &&
+      erasure.requested_by !== name &&
+      button("Approve this request…", approve),
     waits && asking("Cancel request", withdrawal, () => change(`/v1/erasures/${id}/cancel`)),
     generation &&
       !pending &&

@@ -4,7 +4,7 @@ import { h, update } from "./dom.js";
 import { download, save } from "./download.js";
 import { erasureActions } from "./erasure-actions.js";
 import { due, waitsOnlyForKeptRows } from "./erasures.js";
-import { count, moment, number, relative, some } from "./format.js";
+import { count, hasPassed, moment, number, relative, some } from "./format.js";
 import { button } from "./forms.js";
 import { troublesOf } from "./health.js";
 import { refusedWrites, timeline } from "./history.js";
@@ -61,7 +61,7 @@ const STORE_COLUMNS = [
 ];
 
 /** @param {Visit} visit */
-export function erasurePage({ id, signal, operator, pulse }) {
+export function erasurePage({ id, signal, operator, name, pulse }) {
   const body = stack();
   const controls = row();
   let paused = [];
@@ -85,7 +85,7 @@ export function erasurePage({ id, signal, operator, pulse }) {
         ...store,
         trouble: troublesOf(health, store.pendingNodes),
       }));
-      update(controls, operator && erasureActions(erasure, refresh));
+      update(controls, operator && erasureActions(erasure, name, refresh));
       update(
         body,
         summary(erasure, stores),
@@ -197,7 +197,7 @@ function verdict(erasure) {
   if (waitsOnlyForKeptRows(erasure))
     return notice(
       "hold",
-      "Not complete: some rows are kept by rule. They are hidden, and the erasure completes once they are gone.",
+      "Not complete: some rows are kept by rule. The erasure completes once they are gone.",
     );
   switch (erasure.state) {
     case "partial":
@@ -214,20 +214,13 @@ function verdict(erasure) {
       return notice(
         "hold",
         "Nothing is erased. This request starts by itself when the last legal hold ends.",
-      );
-    case "waiting":
-      return notice(
-        "hold",
-        "Nothing is erased yet. This request waits in ",
-        batchLink(erasure.batch.id, `batch ${erasure.batch.id}`),
-        ".",
-        erasure.batch.state === "needs_approval" && " Another operator must approve it.",
-        erasure.batch.starts_at && [
-          " Its grace period ends at ",
-          moment(erasure.batch.starts_at),
-          ".",
+        ["needs_approval", "waiting"].includes(erasure.batch?.state) && [
+          " It also waits in ",
+          brakes(erasure.batch),
         ],
       );
+    case "waiting":
+      return notice("hold", "Nothing is erased yet. This request waits in ", brakes(erasure.batch));
     case "cancelled":
       return notice("plain", `Cancelled by ${erasure.cancelled_by}. Nothing was erased.`);
     default:
@@ -236,6 +229,18 @@ function verdict(erasure) {
         : notice("good", "Every store has confirmed zero rows by an independent check.");
   }
 }
+
+/** @param {Batch} batch */
+const brakes = ({ id, state, starts_at }) => [
+  batchLink(id, `batch ${id}`),
+  ".",
+  state === "needs_approval" && " Another operator must approve it.",
+  starts_at && [
+    ` Its grace period ${hasPassed(starts_at) ? "ended" : "ends"} at `,
+    moment(starts_at),
+    ".",
+  ],
+];
 
 /**
  * What keeps an erasure from meaning that no store holds the person.

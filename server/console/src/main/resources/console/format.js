@@ -20,6 +20,8 @@ export function moment(iso) {
   return iso && h("time", { datetime: iso }, `${iso.slice(0, 10)} ${iso.slice(11, 19)} UTC`);
 }
 
+export const hasPassed = (iso) => Date.parse(iso) <= Date.now();
+
 export function relative(iso) {
   return iso
     ? h("time", { datetime: iso, title: iso }, distance(Date.parse(iso), Date.now()))

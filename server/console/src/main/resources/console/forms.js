@@ -99,6 +99,24 @@ export function select(label, name, options, chosen = "") {
 }
 
 /**
+ * Asks a question that rests on how things stand, and asks the server again after a yes. Resolves
+ * to what the question was made from, or to null for no.
+ *
+ * @template T
+ * @param {() => Promise<T>} load
+ * @param {(now: T) => Parameters<typeof confirmation>[0]} question
+ */
+export async function freshConfirmation(load, question) {
+  const seen = await load();
+  const asked = question(seen);
+  if (!(await confirmation(asked))) return null;
+  const now = question(await load());
+  if (now.title !== asked.title || now.text !== asked.text)
+    throw new Error(`Nothing was done, because things have changed. ${now.text}`);
+  return seen;
+}
+
+/**
  * Asks before something is done. Resolves to the fields' values, or to null for no. Cancel comes
  * first and takes the focus, so a second press of Enter does nothing. `typed` must be typed out.
  */

@@ -1,7 +1,16 @@
 import { change, get, listing, order } from "./api.js";
 import { h, update } from "./dom.js";
 import { endOfDay, moment, number, relative, words } from "./format.js";
-import { button, confirmation, form, input, select, submit, toast } from "./forms.js";
+import {
+  button,
+  confirmation,
+  form,
+  freshConfirmation,
+  input,
+  select,
+  submit,
+  toast,
+} from "./forms.js";
 import { remoteList, searchForm } from "./lists.js";
 import { live } from "./live.js";
 import { badge, card, code, column, heading, muted, notice, row, stack, table } from "./widgets.js";
@@ -18,7 +27,7 @@ export function holdsPage({ query, signal, operator }) {
   const doubt = h("div", { role: "status" });
 
   async function place({ subject, reason, expires }, fields) {
-    const { state, warnings } = await change("/v1/holds", {
+    const { state, warnings, cautions } = await change("/v1/holds", {
       subject,
       reason,
       expires_at: endOfDay(expires),
@@ -31,6 +40,7 @@ export function holdsPage({ query, signal, operator }) {
     toast("hold", `${subject} is under a legal hold.`);
     update(
       doubt,
+      cautions.map((text) => notice("warn", text)),
       warnings.length > 0 &&
         notice(
           "bad",
@@ -144,13 +154,12 @@ export function holdsTable(holds, operator, refresh) {
 
 /** @param {Hold} hold */
 async function lift({ id, subject }, refresh) {
-  const effect = async () =>
-    (await get(`/v1/holds/${id}`)).if_lifted?.detail ?? "The hold has ended already.";
-  const text = await effect();
-  if (!(await confirmation({ title: `Lift the hold on ${subject}?`, text, verb: "Lift hold" })))
-    return;
-  const now = await effect();
-  if (now !== text) throw new Error(`Nothing was done, because things have changed. ${now}`);
+  const question = ({ if_lifted = null }) => ({
+    title: `Lift the hold on ${subject}?`,
+    text: if_lifted?.detail ?? "The hold has ended already.",
+    verb: "Lift hold",
+  });
+  if (!(await freshConfirmation(() => get(`/v1/holds/${id}`), question))) return;
   const { started_erasure_id } = await change(`/v1/holds/${id}/lift`);
   if (started_erasure_id) location.hash = `#/erasures/${started_erasure_id}`;
   else await refresh();

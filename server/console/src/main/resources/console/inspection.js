@@ -28,7 +28,7 @@ const FAULT_COLUMNS = [
   column("Erasures", (a) => effect(a.fault)),
 ];
 
-/** A service gives no date for the rows that it keeps. */
+/** A service need not give a date for the rows that it keeps. */
 const end = (iso) => moment(iso) || "its owner deletes them";
 
 /** @type {Column<Retained>[]} */
@@ -37,7 +37,7 @@ const KEPT_COLUMNS = [
   column("Table", (k) => code(k.table)),
   numeric("Rows", (k) => k.rows),
   column("Why", (k) => k.why),
-  column("Until", (k) => end(k.until)),
+  column("Until", (k) => [end(k.until), k.held && ", and beyond that while a legal hold lasts"]),
 ];
 
 /** @type {Column<TablePreview & {store: string}>[]} */

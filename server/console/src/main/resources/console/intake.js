@@ -3,7 +3,7 @@ import { eraseBatch, lastResults, refusedLines, sharedBatches } from "./batch.js
 import { readChosen } from "./chosen-file.js";
 import { h } from "./dom.js";
 import { exportRows } from "./export.js";
-import { count, endOfDay, number } from "./format.js";
+import { count, duration, endOfDay, number } from "./format.js";
 import {
   button,
   confirmation,
@@ -58,7 +58,7 @@ export function intakePage({ signal }) {
     submit("Preview"),
   );
   const many = form(
-    "row",
+    "row roomy",
     async (fields) => {
       const review = startOver();
       await reviewFile(fields, await readChosen(many.elements.file), review);
@@ -87,8 +87,8 @@ export function intakePage({ signal }) {
     heading("New erasure"),
     muted("Nothing is erased until you have seen the preview and confirmed it."),
     card(null, terms),
-    h("div", { class: "columns" }, card("One subject", one), card("From a file", many)),
-    card("By e-mail address", person),
+    h("div", { class: "columns" }, card("One subject", one), card("By e-mail address", person)),
+    card("From a file", many),
     holder,
   );
 }
@@ -116,9 +116,17 @@ async function confirmed({ terms, what, previews, explain, typed = "", spareTick
       ? " The due date has passed, so this will count as late."
       : "";
   const shared = (await sharedBatches(shown)).map((text) => ` ${text}`).join("");
+  const { grace_s, approve_above } = await get("/v1/policy");
+  const waits = [
+    grace_s > 0 && ` It waits ${duration(grace_s)} first.`,
+    approve_above !== null &&
+      ` It ${approve_above === 0 ? "needs" : "may need"} another operator's approval.`,
+  ]
+    .filter(Boolean)
+    .join("");
   const yes = await confirmation({
     title: `Erase ${what} from every store?`,
-    text: `${explain(shown, inWords(ticket, due))}${passed}${shared} This cannot be undone.`,
+    text: `${explain(shown, inWords(ticket, due))}${passed}${waits}${shared} This cannot be undone.`,
     typed,
     verb: "Erase",
   });

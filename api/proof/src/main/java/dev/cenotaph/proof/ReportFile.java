@@ -1,5 +1,6 @@
 package dev.cenotaph.proof;
 
+import java.io.PushbackInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,6 +36,10 @@ public final class ReportFile {
 
   private static final byte[] BEGINNING =
       "\"erasure_id\",\"subject\",\"ticket\",\"received_at\"".getBytes(UTF_8);
+
+  /** The console puts a byte-order mark before the file, for spreadsheets. It is not signed. */
+  private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
+
   private static final Pattern LAST_ROW = Pattern.compile("\"signed\",\"([A-Za-z0-9+/=]+)\"\r\n");
   private static final int LONGEST_ROW = 1 << 16;
 
@@ -47,14 +52,22 @@ public final class ReportFile {
 
   /** It leaves the stream, which must support marks, where it was. */
   public static boolean isReport(InputStream in) throws IOException {
-    in.mark(BEGINNING.length);
+    in.mark(MARK.length + BEGINNING.length);
+    if (!Arrays.equals(in.readNBytes(MARK.length), MARK)) {
+      in.reset();
+    }
     byte[] first = in.readNBytes(BEGINNING.length);
     in.reset();
     return Arrays.equals(first, BEGINNING);
   }
 
   /** Gives the signed totals. */
-  public static JsonNode verify(InputStream in, KeyRing keys) throws IOException {
+  public static JsonNode verify(InputStream file, KeyRing keys) throws IOException {
+    PushbackInputStream in = new PushbackInputStream(file, MARK.length);
+    byte[] first = in.readNBytes(MARK.length);
+    if (!Arrays.equals(first, MARK)) {
+      in.unread(first);
+    }
     Hasher before = Hashing.sha256().newHasher();
     ByteArrayOutputStream row = new ByteArrayOutputStream();
     boolean ended = false;

@@ -290,6 +290,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             this::stand,
             this::advance);
     CopySaga copy = CopySaga.resume(parts, env, setting, own, record);
+    copy.saga().limit(parts.barrier::orderedThrough);
     work = copy;
     maintenance = copy.maintenance();
     if (empty) {

@@ -169,7 +169,7 @@ class SharedFencesTest {
 
     assertThat(copies).allMatch(copy -> copy.status().fencePosition() == 100);
     assertThat(links).allMatch(link -> link.equals(late) || link.confirmed.isEmpty());
-    KnownBug.expectedToFail("late-3", () -> assertThat(late.confirmed).isEqualTo(Positions.NONE));
+    assertThat(late.confirmed).isEqualTo(Positions.NONE);
   }
 
   /** Unlike {@link NoRows}, it gives its copy a saga. */

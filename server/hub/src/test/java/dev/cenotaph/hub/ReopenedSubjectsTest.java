@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import dev.cenotaph.hub.connector.ReadableStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,12 @@ class ReopenedSubjectsTest {
     store.guards.put("bo", 3L);
     assertThat(reads().resolve("email", "new@example.com").join()).containsExactly("bo");
     assertThat(Identifiers.fetch(store::opened, again, List.of("email"))).containsKey("email");
+  }
+
+  @Test
+  void aPreviewGivesTheDateOfKeptRows() {
+    store.kept.put("cy", List.of(new ReadableStore.Kept("ledger", 2, "Tax law", 5, 9)));
+    assertThat(reads().preview("cy").join().getPreview().getTables(0).getKeptUntilMs()).isEqualTo(9);
   }
 
   @Test

@@ -189,6 +189,24 @@ class SweeperTest {
   }
 
   @Test
+  void aReopenedSubjectsKeptRowsExpireOnceTheyAreKnownToBeOld() throws IOException {
+    fence("doubted", "doubted");
+    join();
+    fence("restored", "restored", "returned", "returned");
+    store.guards.put("returned", 3L);
+    List<ReadableStore.Kept> due = List.of(new ReadableStore.Kept("ledger", 1, "Tax law", 1, 1));
+    List.of("doubted", "restored", "returned").forEach(subject -> store.kept.put(subject, due));
+
+    sweeper.patrol().scan("", 10);
+    assertThat(sweeper.expiries().due(10)).isEqualTo(Positions.of(3));
+
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+    sweeper.sweep(targets("doubted"), 10);
+    sweeper.patrol().scan("", 10);
+    assertThat(sweeper.expiries().due(10)).isEqualTo(Positions.of(1, 3));
+  }
+
+  @Test
   void aNewIncarnationReportsOnKeptRowsThatTheAuthorityAsksAbout() {
     listed.getDirectivesBuilder().setOverdue(Positions.of(1).toMessage());
     assertThat(inspector().hasFindings()).isTrue();

@@ -48,6 +48,7 @@ class ConsoleBrakesTest extends ConsoleFixture {
       browser.press("Lift");
 
       browser.awaitText("when a new grace period of 600 s is over");
+      liftingAHoldRenewsTheGraceOfARequestThatAwaitsApproval();
     } finally {
       String proposal =
           cluster
@@ -57,6 +58,14 @@ class ConsoleBrakesTest extends ConsoleFixture {
               .asText();
       asPia("/v1/policy/proposals/" + proposal + "/approve");
     }
+  }
+
+  private void liftingAHoldRenewsTheGraceOfARequestThatAwaitsApproval() {
+    hold("graced-2");
+    batch("graced-2");
+    go("holds?subject=graced-2");
+    browser.press("Lift");
+    browser.awaitText("when a new grace period of 600 s is over and another operator has approved");
   }
 
   @Test
@@ -122,13 +131,56 @@ class ConsoleBrakesTest extends ConsoleFixture {
 
   @Test
   void approvingAHeldSubjectNamesTheHold() {
-    hold("held-1");
-    go("brakes/" + batch("held-1"));
-    browser.awaitText("Of those, under a legal hold\n1");
-
+    String hold = hold("held-1");
+    String batch = batch("held-1");
+    go("brakes/" + batch);
+    browser.awaitText("Of those, under a legal hold\n1", "Cancel batch…");
+    assertThat(browser.text()).as("what its requester is offered").doesNotContain("Approve");
+    signInAsPia();
+    go("brakes/" + batch);
     browser.press("Approve batch…");
-
     browser.awaitText("Erasing waits for a legal hold to end");
+
+    cluster.operate("POST", "/v1/holds/" + hold + "/lift", Map.of()).expect(200);
+    browser.fill("Type 1", "1" + Keys.ENTER);
+
+    browser.awaitText("Nothing was done, because things have changed", "starts at once");
+    assertThat(erased("held-1")).isFalse();
+  }
+
+  @Test
+  void aHeldRequestInABatchIsCalledHeldAndItsApprovalIsCheckedAgain() {
+    String hold = hold("held-2");
+    batch("held-2");
+    signInAsPia();
+    go("erasures?state=held");
+    browser.press("held-2");
+    browser.awaitText("when the last legal hold ends. It also waits in batch");
+    browser.press("Approve this request…");
+    browser.awaitText("Erasing waits for a legal hold to end");
+
+    cluster.operate("POST", "/v1/holds/" + hold + "/lift", Map.of()).expect(200);
+    browser.press("Approve");
+
+    browser.awaitText("Nothing was done, because things have changed");
+    assertThat(erased("held-2")).isFalse();
+  }
+
+  @Test
+  void theFileFormHasRoomForItsExamples() {
+    go("intake");
+    browser.awaitText("Only rows with");
+    Object narrowest =
+        browser.run(
+            "return Math.min(...[...document.querySelectorAll('[name=file], [name=where]')].map(field => field.clientWidth))");
+    assertThat(((Number) narrowest).intValue()).isGreaterThan(280);
+    askToErase("told-1");
+    browser.awaitText("It needs another operator's approval");
+  }
+
+  private void signInAsPia() {
+    signIn(pia);
+    browser.awaitText("Sign out");
   }
 
   @Test

@@ -178,6 +178,34 @@ class DirectoryTest extends WeakerServicesFixture {
   }
 
   @Test
+  void aHoldThatIsTooLateForAVendorSaysSo() throws IOException {
+    addDirectory("household", "flat@example.com", "leaver", "stayer");
+    ServiceServer.Routes atWork = attested(target -> Map.of("status", "waiting", "retry_after_s", 600));
+    stage.offer("parcels", atWork, "--level", "attested", "--needs", "email");
+    await(cluster.erase("leaver"), "/stores/parcels/waiting", "true");
+
+    assertThat(stage.command(0, "hold", "place", "stayer", "--reason", "Case 28"))
+        .contains("parcels was asked to erase another subject with the same identifier");
+  }
+
+  @Test
+  void aDirectoryThatWasOutOfReachIsDoubtedUntilItIsAddedAgain() throws IOException {
+    MemoryService people = addDirectory("away", "away@example.com");
+    addVendor("leaflets", new AtomicBoolean());
+    await(cluster.erase("before-the-outage"), "/state", "settled");
+    people.tampering = (path, honest) -> new Reply(503, "");
+    soon().until(() -> cluster.look("/v1/alerts").body().contains("failed_call"));
+    people.tampering = (path, honest) -> honest.get();
+    soon().until(() -> !cluster.look("/v1/alerts").body().contains("failed_call"));
+
+    String id = cluster.erase("after-the-outage");
+    stage.awaitError(id, "leaflets", "been out of reach");
+
+    stage.add(0, "away", stage.url("away"), "--directory");
+    await(id, "/state", "settled");
+  }
+
+  @Test
   void aSubjectThatTheDirectoryLacksAfterAFailureIsNotPassedOver() throws IOException {
     MemoryService down = addDirectory("shaky", "lost@example.com");
     addVendor("courier", new AtomicBoolean());

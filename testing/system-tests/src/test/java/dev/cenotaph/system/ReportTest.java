@@ -78,6 +78,15 @@ class ReportTest {
         browser.press("Report");
         browser.awaitText("Answered in time", "Download CSV");
         browser.screenshot("report");
+        cli(0, "erase", "flo", "--yes");
+        browser.press("Download CSV");
+        Path saved = browser.awaitDownload("report-" + YearMonth.now(ZoneOffset.UTC) + ".csv");
+        assertThat(Files.readString(saved)).startsWith("\uFEFF").contains("flo");
+        verify(0, saved.toString());
+        browser.awaitText("Open, and not due yet\n3");
+        browser.fill("Month", Keys.ARROW_UP.toString());
+        browser.awaitText("Press Search to count that month");
+        assertThat(browser.text()).doesNotContain("Download");
         browser.open(home + "/console/#/erasures/1");
         browser.awaitText("Last one issued");
       }

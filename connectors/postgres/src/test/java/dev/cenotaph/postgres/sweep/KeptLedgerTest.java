@@ -1,5 +1,9 @@
 package dev.cenotaph.postgres.sweep;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.cenotaph.protocol.v1.Fence;
+import java.util.List;
+import java.time.Instant;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -72,6 +76,72 @@ class KeptLedgerTest extends AttachedBank {
 
     heedHolds("1", false);
     assertThat(sweep("1", 9)).isEqualTo(2);
+  }
+
+  @Test
+  void heldRowsKeepTheirRulesDate() throws Exception {
+    erase("1");
+    behindTheFence("UPDATE entries SET day = '2000-01-01'");
+    heedHolds("1", true);
+
+    assertThat(inspect("1").getRetainedList())
+        .extracting(Retained::getUntilMs)
+        .containsOnly(Instant.parse("2005-01-01T00:00:00Z").toEpochMilli());
+  }
+
+  @Test
+  void aHeldUserStaysThoughTheRowsThatKeptItHaveGone() throws Exception {
+    erase("1");
+    behindTheFence("DELETE FROM entries");
+
+    heedHolds("1", true);
+    assertThat(sweep("1", 9)).isZero();
+    assertThat(inspect("1").getRetainedList()).extracting(Retained::getTable).containsExactly("public.users");
+
+    heedHolds("1", false);
+    assertThat(sweep("1", 9)).isOne();
+  }
+
+  @Test
+  void anotherSubjectsRowStaysForTheHoldOfOneThatItMentions() throws Exception {
+    add(
+        "CREATE TABLE payments (payer text, payee text, day date DEFAULT now()); INSERT INTO payments VALUES ('ed', 'flo')",
+        """
+        {"name": "public.payments", "subject": "payer", "reference": ["payee"], "keep": {"for": "5 years", "from": "day", "why": "tax"}}""");
+    erase("ed");
+    erase("flo");
+    behindTheFence("UPDATE payments SET day = '2000-01-01'");
+
+    Fence erasure = Fence.newBuilder().setSubject("flo").setGeneration(2).build();
+    store.engine().heedHolds(Map.of(2L, erasure), Positions.of(2), 0);
+    assertThat(sweep("ed", 9) + sweep("flo", 9)).isZero();
+
+    store.engine().heedHolds(Map.of(2L, erasure), Positions.NONE, 0);
+    assertThat(sweep("ed", 9)).isOne();
+  }
+
+  @Test
+  void aRuleIsNotDroppedWhileItKeepsRows() throws Exception {
+    String unkept = "{\"name\": \"public.entries\", \"subject\": \"who\"}";
+    erase("1");
+    heedHolds("1", true);
+    assertThatThrownBy(() -> add("", unkept)).hasMessageContaining("legal hold");
+
+    behindTheFence("UPDATE entries SET day = '2000-01-01' WHERE who = 1");
+    heedHolds("1", false);
+    assertThat(sweep("1", 9)).isEqualTo(2);
+    add("", unkept);
+  }
+
+  @Test
+  void aPeriodMustSpellOutItsUnits() throws Exception {
+    String rule =
+        """
+        {"name": "public.entries", "subject": "who", "keep": {"for": "%s", "why": "tax"}}""";
+    for (String vague : List.of("1825", "6m", "1 year 6", "5:00")) {
+      assertThatThrownBy(() -> add("", rule.formatted(vague))).hasMessageContaining("unit");
+    }
+    add("", rule.formatted("1 year 6 months"));
   }
 
   @Test

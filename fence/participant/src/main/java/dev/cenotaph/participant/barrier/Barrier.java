@@ -69,6 +69,10 @@ public final class Barrier {
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
 
+
+  /** The longest log of a member that has answered this copy, and so sent it the orders too. */
+  private long ordersThrough;
+
   private long sent;
   private long passed;
 
@@ -125,6 +129,7 @@ public final class Barrier {
     loop.checkOnLoop();
     incarnation = from;
     eraRound = nextRound();
+    ordersThrough = 0;
     quorum.forgetOwed();
     marks.forgetAnswers();
     request();
@@ -180,6 +185,14 @@ public final class Barrier {
    */
   public Directives directives() {
     return directives;
+  }
+
+  /**
+   * The fences that follow no order which {@link #directives} lacks. The node's other copies may
+   * have fetched later ones.
+   */
+  public long orderedThrough() {
+    return Math.min(ordersThrough, fences.position());
   }
 
   /** Any thread may call. */
@@ -302,7 +315,7 @@ public final class Barrier {
     }
     if (reply.getRound() == 0) {
       // This answers no round. It is a notice that the member has something new.
-      long known = followsMajority ? appliedByMajority() : fences.position();
+      long known = followsMajority ? appliedByMajority() : orderedThrough();
       if (reply.getApplied() > known || reply.getShardsChanged()) {
         requestOfAll();
       }
@@ -360,6 +373,8 @@ public final class Barrier {
         requestOfAll();
       }
     }
+    long ordered = orderedThrough();
+    ordersThrough = Math.max(ordersThrough, reply.getApplied());
     if (reply.hasShard()) {
       listener.heard(reply.getShard());
     }
@@ -380,6 +395,7 @@ public final class Barrier {
     }
     if (passed > before
         || fences.position() > held
+        || orderedThrough() > ordered
         || (followsMajority && appliedByMajority() > applied)) {
       listener.advanced();
     }

@@ -159,7 +159,12 @@ public final class Saga {
     }
   }
 
-  /** Takes only the fences up to a position, and only in turn with other sagas. */
+  /** Takes only the fences up to a position. */
+  public void limit(LongSupplier position) {
+    horizon = position;
+  }
+
+  /** The same, and only in turn with other sagas. */
   public void limit(LongSupplier position, PassPace shared, long joinedAt) {
     hosted = true;
     horizon = position;

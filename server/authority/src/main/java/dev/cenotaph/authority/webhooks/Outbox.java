@@ -258,7 +258,7 @@ final class Outbox {
     return new Message(key, "erasure.acknowledged", entry.intent().getAtMs(), data(entry));
   }
 
-  private Message completed(Entry entry) {
+  Message completed(Entry entry) {
     Erasure erasure = view.erasure(entry.id()).orElseThrow();
     Map<String, Object> data = data(entry);
     if (erasure.getRetainedCount() > 0) {

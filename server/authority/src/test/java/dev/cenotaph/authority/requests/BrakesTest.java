@@ -199,6 +199,36 @@ class BrakesTest extends BrakesFixture {
   }
 
   @Test
+  void aRequestThatIsStillInItsBatchGetsANewGracePeriodToo() throws IOException {
+    twoPeople(grace(60).setApproveAbove(0));
+    long hold = hold("ann");
+    erase("olga", "ann", "bo");
+    nowMs += 100_000;
+    lift(hold);
+    reload();
+    approve("pia", 1);
+    nowMs += 59_000;
+    expire();
+    assertThat(erased()).containsExactly("bo");
+
+    nowMs += 1000;
+    expire();
+    assertThat(erased()).as("one approval is enough").containsExactly("bo", "ann");
+  }
+
+  @Test
+  void anErasureDatesFromTheEarliestRequestThatItAnswers() {
+    twoPeople(limit(0));
+    long firstAtMs = nowMs;
+    erase("olga", "ann");
+    nowMs += HOUR_MS;
+    erase("pia", "ann");
+    approve("olga", 2);
+
+    assertThat(view().erasure(1).orElseThrow().getRequestedAtMs()).isEqualTo(firstAtMs);
+  }
+
+  @Test
   void oneCommandCancelsAFileOfAnySize() throws IOException {
     set("olga", grace(60));
     part(1, IntStream.range(0, 12_000).mapToObj(i -> "s" + i).toArray(String[]::new));
