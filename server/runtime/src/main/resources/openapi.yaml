@@ -1927,6 +1927,7 @@ paths:
         - {name: column, in: query, description: "The heading of the ids; subject by default", schema: {type: string}}
         - {name: multiline_cells, in: query, description: "Take lines inside a cell's quotes as that cell's, even if they could be rows", schema: {type: boolean}}
         - {name: where, in: query, description: "Take only the rows with these values, each as COLUMN=VALUE. A column that is named twice may have either, and * is any value", schema: {type: array, items: {type: string}}}
+        - {name: confirm, in: query, description: "Says yes to the questions of an earlier reading, with its confirmation", schema: {type: string}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -1935,13 +1936,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [entries, notes, flaws, flaw_count]
+                required: [entries, notes, flaws, flaw_count, confirmation]
                 additionalProperties: false
                 properties:
                   entries: {type: array, items: {$ref: "#/components/schemas/FileEntry"}}
                   notes: {type: array, items: {$ref: "#/components/schemas/FileRemark"}}
                   flaws: {type: array, items: {$ref: "#/components/schemas/FileRemark"}}
                   flaw_count: {type: integer}
+                  confirmation: {type: [string, "null"], description: "If the only flaws are questions for the operator, the value of confirm that says yes to them"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/csv/write:
     post:

@@ -223,14 +223,26 @@ async function reviewPerson(address, { area, signal, terms }) {
   );
 }
 
-async function reviewFile(fields, chosen, { area, signal, terms }) {
+async function reviewFile(fields, chosen, review, confirm = "") {
+  const { area, signal, terms } = review;
   const { file, column, reopened, multiline_cells, where } = fields;
   const { entries, notes, ...read } = await ask("/v1/csv/read", chosen.content, {
     column,
     multiline_cells,
     where: where.split(";").filter((condition) => condition.trim()),
+    confirm,
   });
   const remarks = (list) => localList(list, (part) => table(REMARK_COLUMNS, part));
+  if (read.confirmation)
+    return present(
+      area,
+      card(
+        `Questions about ${file.name}`,
+        muted("If only some rows ask for an erasure, choose them under “Only rows with”."),
+        remarks(read.flaws),
+        row(button("Yes to all", () => reviewFile(fields, chosen, review, read.confirmation))),
+      ),
+    );
   const firsts = entries.filter((entry) => !entry.repeat_of);
   const flaws = read.flaw_count ? read.flaws : await refusedLines(firsts);
   const flaw_count = read.flaw_count || flaws.length;

@@ -43,7 +43,8 @@ public final class CsvRoutes implements Consumer<Routes> {
           new Hints(
               context.queryParam("column"),
               "true".equals(context.queryParam("multiline_cells")),
-              context.queryParams("where"));
+              context.queryParams("where"),
+              context.queryParam("confirm"));
       Bodies.write(context, SubjectFile.parse(file, FILE_LINES, hints));
     } finally {
       reading.release();

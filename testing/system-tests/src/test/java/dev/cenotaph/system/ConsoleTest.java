@@ -104,6 +104,8 @@ class ConsoleTest extends ConsoleFixture {
 
     check(
         "good.csv", "\uFEFFJanuary requests\r\nName;Subject\r\nA;007\r\nB;=1+1\r\nC;f-3\r\nA;007");
+    browser.awaitText("the column \"Name\" has", "stops after \"A;007\"");
+    browser.press("Yes to all");
     browser.awaitText("skipped as a title", "Found nowhere", "Legal hold", "ledger 1");
     browser.screenshot("preview");
     browser.press("Erase 3 subjects…");
@@ -132,6 +134,7 @@ class ConsoleTest extends ConsoleFixture {
 
     browser.fill("Column", "Customer ID");
     browser.press("Check file");
+    browser.press("Yes to all");
     browser.press("Erase 1 subject…");
     browser.fill("Type 1", "1" + Keys.ENTER);
     browser.awaitText("2 back-1 Reopened since, not erased", "3 gone-1 Acknowledged");
@@ -145,7 +148,7 @@ class ConsoleTest extends ConsoleFixture {
     check(
         "tool.csv",
         "Status,Type,Subject ID\napproved,erasure,row-1\napproved,access,row-2\ndenied,erasure,row-3\n");
-    browser.awaitText("may not ask for an erasure");
+    browser.awaitText("ask for an erasure?");
 
     browser.fill("Only rows with", "Status=approved; Type=erasure");
     browser.press("Check file");

@@ -33,6 +33,8 @@ class FileErasureTest {
                   file,
                   "--column",
                   "customer",
+                  "--where",
+                  "case=*",
                   "--yes",
                   "--wait"))
           .contains("line 2: cus-1 is NOT erased", "--include-reopened");
@@ -48,6 +50,8 @@ class FileErasureTest {
           file,
           "--column",
           "customer",
+          "--where",
+          "case=*",
           "--yes",
           "--wait",
           "--include-reopened");

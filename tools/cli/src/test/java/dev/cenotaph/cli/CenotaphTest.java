@@ -259,10 +259,22 @@ class CenotaphTest {
             "Our list\r\nName;SUBJECT\r\nA;=\"007\"\r\nB;=\"=A1\"\r\nA;=\"007\"\r\n" + many);
     Path report = dir.resolve("report.csv");
     assertThat(answering("n\n", "erase", "--file", ids.toString()).expect(4).out())
-        .contains("302 found nowhere");
+        .contains("302 found nowhere", "the column \"Name\" has", "Say yes to all, and erase");
+    String refusal = run("erase", "--file", ids.toString(), "-y").expect(2).err();
+    String code = refusal.replaceAll("(?s).*--confirm (\\w+).*", "$1");
 
     run("stop", "files-0").expect(0);
-    run("erase", "--file", ids.toString(), "-y", "--ticket", "S", "--report", report.toString())
+    run(
+            "erase",
+            "--file",
+            ids.toString(),
+            "-y",
+            "--confirm",
+            code,
+            "--ticket",
+            "S",
+            "--report",
+            report.toString())
         .expect(0);
     run("start", "files-0", "--wait").expect(0);
     assertThat(report)
@@ -283,7 +295,7 @@ class CenotaphTest {
     String ids =
         Files.writeString(dir.resolve("ids.csv"), "Status,subject\napproved,w-1\ndenied,w-2\n")
             .toString();
-    assertThat(run("erase", "--file", ids, "-y").expect(2).err()).contains("--where 'Status=");
+    assertThat(run("erase", "--file", ids, "-y").expect(2).err()).contains("\"denied\"", "--where");
     assertThat(run("status", "w-1").out()).contains("live");
 
     assertThat(run("erase", "--file", ids, "-y", "--where", "Status=approved").expect(0).out())

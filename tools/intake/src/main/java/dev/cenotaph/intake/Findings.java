@@ -2,6 +2,8 @@ package dev.cenotaph.intake;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.cenotaph.intake.SubjectFile.Entry;
 import dev.cenotaph.intake.SubjectFile.Remark;
 import dev.cenotaph.protocol.Ids;
@@ -14,12 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the cells that should hold ids, and collects what is found on each line. */
 final class Findings {
   private static final int REMARKS_KEPT = 1000;
   private static final int CHARS_QUOTED = 60;
-  private static final int IDS_TO_SHOW_A_LENGTH = 3;
+  private static final int CONFIRMATION_CHARS = 8;
 
   /**
    * The form ="text", which tells a spreadsheet that a cell is text. An id in this form is taken
@@ -30,6 +33,8 @@ final class Findings {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Remark> notes = new ArrayList<>();
   private final List<Remark> flaws = new ArrayList<>();
+  private final List<Remark> questions = new ArrayList<>();
+  private final Hasher asked = Hashing.sha256().newHasher();
   private final Map<String, Integer> firstLines = new HashMap<>();
 
   /** The ids that were not marked as text, and so are also checked as a whole list. */
@@ -127,23 +132,17 @@ final class Findings {
     }
   }
 
-  /** For a last line with no line end. Only ids of one length can show that it was cut off. */
-  void doubtShortEnd(int line, String text) {
-    if (flawCount == 0 && lastPlainLine == line && plain.size() > IDS_TO_SHOW_A_LENGTH) {
-      String last = plain.get(plain.size() - 1);
-      int usual = plain.get(0).length();
-      if (text.endsWith(last)
-          && last.length() < usual
-          && plain.stream().filter(id -> id.length() != usual).count() == 1) {
-        doubt(
-            line,
-            last,
-            "is shorter than every other id and has no line end, and so may be cut off");
-      }
-    }
+  /**
+   * Asks what only the operator knows.
+   *
+   * @param about what a yes covers, which is the same for files that need the same answer
+   */
+  void ask(int line, String about, String question) {
+    asked.putInt(about.length()).putUnencodedChars(about);
+    questions.add(new Remark(line, question));
   }
 
-  SubjectFile finish(boolean hasHeader) {
+  SubjectFile finish(boolean hasHeader, @Nullable String confirmed) {
     for (String id : SuspectIds.rounded(plain)) {
       doubt(lineOf(id), id, "may have lost every digit after the 15th in a spreadsheet");
     }
@@ -180,9 +179,18 @@ final class Findings {
                           "is unlike the other ids, and may be a second heading or a remark"));
     }
     leftOut.forEach(this::refuseIfAlsoChosen);
+    String confirmation = null;
+    if (flawCount == 0 && !entries.isEmpty() && !questions.isEmpty()) {
+      String word = asked.hash().toString().substring(0, CONFIRMATION_CHARS);
+      if (!word.equals(confirmed)) {
+        confirmation = word;
+        questions.forEach(question -> flaw(question.line(), question.text()));
+      }
+    }
     notes.sort(Comparator.comparingInt(Remark::line));
     flaws.sort(Comparator.comparingInt(Remark::line));
-    return new SubjectFile(flawCount == 0 ? entries : List.of(), notes, flaws, flawCount);
+    return new SubjectFile(
+        flawCount == 0 ? entries : List.of(), notes, flaws, flawCount, confirmation);
   }
 
   /**

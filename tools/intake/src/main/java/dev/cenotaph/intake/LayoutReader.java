@@ -24,6 +24,7 @@ final class LayoutReader {
   private static final String UNPAIRED = "the quotes that start here do not pair up";
 
   private static final int NAMES_QUOTED = 10;
+  private static final int END_CHARS = 60;
   private static final Pattern ERASURE_ID = Pattern.compile("h?\\d+");
 
   /** All that is kept of a row above the header, of which there may be a whole file. */
@@ -53,15 +54,15 @@ final class LayoutReader {
   private final @Nullable String column;
   private final boolean multilineCells;
   private final List<String> where;
+  private final @Nullable String confirmation;
   private final boolean lastLineEnded;
   private final Findings found = new Findings();
-  private int fullRows;
-  private int shortRows;
 
   LayoutReader(List<String> lines, SubjectFile.Hints hints, boolean lastLineEnded) {
     this.lastLineEnded = lastLineEnded;
     multilineCells = hints.multilineCells();
     where = hints.where();
+    confirmation = hints.confirmation();
     this.lines = lines;
     text = String.join("\n", lines);
     column = hints.column() == null ? null : Cells.unwrap(hints.column());
@@ -77,14 +78,20 @@ final class LayoutReader {
             quote(line(n))
                 + " has a byte-order mark inside, so it may be the end of one file and the start of another; put a line break between them");
       }
-      return found.finish(/* hasHeader= */ false);
+      return found.finish(/* hasHeader= */ false, confirmation);
     }
     Optional<Header> header = Header.find(text, column);
     header.ifPresentOrElse(this::readWith, this::readWithoutHeader);
-    if (!lastLineEnded && !lines.isEmpty()) {
-      found.doubtShortEnd(lines.size(), line(lines.size()));
+    String last = lines.isEmpty() ? "" : line(lines.size());
+    if (!lastLineEnded && !Cells.trim(last).isEmpty()) {
+      String end = last.substring(Math.max(0, last.length() - END_CHARS));
+      found.ask(
+          lines.size(),
+          last,
+          "the file stops after %s with no line end, as it would if it were cut off. Is that line whole?"
+              .formatted(quote(end)));
     }
-    return found.finish(header.isPresent());
+    return found.finish(header.isPresent(), confirmation);
   }
 
   private void readWithoutHeader() {
@@ -235,10 +242,12 @@ final class LayoutReader {
 
   private void readTable(Table table, Rows rows) {
     BitSet remarks = new BitSet();
+    int rowsRead = 0;
     RowChoice choice = new RowChoice(table.header(), where, found);
     for (Optional<Row> row = rows.next(); row.isPresent(); row = rows.next()) {
       if (!blank(row.get())) {
         readRow(table, choice, row.get().line(), row.get().cells());
+        rowsRead++;
         remarks.set(row.get().line(), mayBeRemark(table, row.get().cells()));
         if (row.get().lastLine() > row.get().line()) {
           findSwallowedRows(table, row.get());
@@ -247,7 +256,7 @@ final class LayoutReader {
     }
     choice.finish();
     // Tickets are often written as #311, but then in every row.
-    if (remarks.cardinality() < fullRows + shortRows) {
+    if (remarks.cardinality() < rowsRead) {
       remarks.stream()
           .forEach(
               n ->
@@ -362,25 +371,11 @@ final class LayoutReader {
     } else if (table.mayHaveTitles() && SuspectIds.isTitle(id) && SuspectIds.about(id).isEmpty()) {
       found.flaw(
           n, quote(id) + " looks like the title of a message; " + SuspectIds.NAME_THE_COLUMN);
-    } else if (cells.size() < width
-        && cells.size() == table.idColumn() + 1
-        && endsAbruptly(n)
-        && SuspectIds.about(id).isEmpty()) {
-      found.doubtful(n, id, "ends the file in the middle of a row, and so may be cut off");
     } else if (table.markColumn() >= 0) {
       readOurRow(table, n, cells);
     } else {
       found.cell(n, id);
     }
-    if (cells.size() < width) {
-      shortRows++;
-    } else {
-      fullRows++;
-    }
-  }
-
-  private boolean endsAbruptly(int n) {
-    return n == lines.size() && !lastLineEnded && fullRows > 0 && shortRows == 0;
   }
 
   private void readOurRow(Table table, int n, List<String> cells) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -17,6 +18,30 @@ import org.apache.commons.csv.QuoteMode;
 public final class SafeCsv {
   /** A file with this column is assumed to have been written by this class. */
   static final String MARK_COLUMN = "erasure_id";
+
+  /** The columns of Cenotaph's own lists, none of which holds somebody's decision on a request. */
+  static final Set<String> OWN_COLUMNS =
+      Set.of(
+          "line",
+          "subject",
+          "result",
+          MARK_COLUMN,
+          "state",
+          "outcome",
+          "ticket",
+          "requested_by",
+          "requested_at",
+          "received_at",
+          "due_at",
+          "first_answered_at",
+          "reopened_at",
+          "pending_stores",
+          "unconfirmed_stores",
+          "weaker_stores",
+          "written_off_nodes",
+          "nothing_found",
+          "rows_kept",
+          "lapses");
 
   /** A cell starts after any delimiter, for a spreadsheet that expects another than the comma. */
   private static final String CELL_START = "(?<![^,;\\t\\r\\n])";

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param notes what was left unread, such as a title
  * @param flaws the first of the lines that are wrong or ambiguous
  * @param flawCount how many of those there are in all
+ * @param confirmation if the only flaws are questions that the file cannot answer, the word with
+ *     which the operator says yes to them. It fits no file that raises other questions.
  */
 public record SubjectFile(
-    List<Entry> entries, List<Remark> notes, List<Remark> flaws, int flawCount) {
+    List<Entry> entries,
+    List<Remark> notes,
+    List<Remark> flaws,
+    int flawCount,
+    @Nullable String confirmation) {
 
   /** Where a byte-order mark joins nothing: at either end of a line, or inside its first quote. */
   private static final Pattern OUTER_MARK =
@@ -34,9 +40,18 @@ public record SubjectFile(
    *     be rows
    * @param where the rows to take, each as {@code COLUMN=VALUE}. A row needs one of the values of
    *     every column that is named, and {@code *} is any value.
+   * @param confirmation the one that an earlier reading gave
    */
-  public record Hints(@Nullable String column, boolean multilineCells, List<String> where) {
-    public static final Hints NONE = new Hints(null, false, List.of());
+  public record Hints(
+      @Nullable String column,
+      boolean multilineCells,
+      List<String> where,
+      @Nullable String confirmation) {
+    public static final Hints NONE = new Hints(null, false, List.of(), null);
+
+    public Hints confirming(@Nullable String word) {
+      return new Hints(column, multilineCells, where, word);
+    }
   }
 
   public record Remark(int line, String text) {

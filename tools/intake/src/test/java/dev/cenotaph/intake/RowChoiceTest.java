@@ -21,7 +21,7 @@ class RowChoiceTest {
     return SubjectFile.parse(
         (lines.replace('/', '\n') + "\n").getBytes(UTF_8),
         99,
-        new Hints(null, false, List.of(where)));
+        new Hints(null, false, List.of(where), null));
   }
 
   @ParameterizedTest
@@ -41,9 +41,13 @@ class RowChoiceTest {
         "subject id,Note/cus-1,/cus-2,Denied: we could not verify who was asking and wrote back on 3 May",
         "subject id,/cus-1,/cus-2,withdrawn",
         "subject id,Wish/cus-1,Access request",
-        "subject,erasure_id,Status/cus-1,1,approved/cus-2,2,denied"
+        "subject,erasure_id,Status/cus-1,1,approved/cus-2,2,denied",
+        "subject,Review/cus-1,Passed/cus-2,Failed",
+        "subject,Approved by/cus-1,olga/cus-2,",
+        "subject,Workflow/cus-1,Export/cus-2,Export",
+        "subject,Decyzja/cus-1,przyjęty/cus-2,odrzucony"
       })
-  void rowsThatMayNotAskForAnErasureAreRefusedWithTheWayToChoose(String lines) {
+  void anyOtherColumnRaisesAQuestionWhateverItsWords(String lines) {
     SubjectFile file = read(lines);
 
     assertThat(file.entries()).isEmpty();
@@ -51,18 +55,16 @@ class RowChoiceTest {
         .singleElement()
         .extracting(Remark::text)
         .asString()
-        .contains("--where");
+        .contains("ask for an erasure?");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "subject id,Status,Type/cus-1,Approved,Right to erasure/cus-2,approved,right to erasure",
-        "subject id,Status,Cancelled/cus-1,,no/cus-2,,",
-        "subject id,Approved by,Note/cus-1,ann,lost access to mail/cus-2,bo,",
+        "subject id,Status,/cus-1,,/cus-2",
         "subject,result,erasure_id,state,ticket/cus-1,new,1,complete,access/cus-2,held,h2,held,"
       })
-  void aFileOfErasuresAloneNeedsNoChoice(String lines) {
+  void emptyColumnsAndOurOwnRaiseNone(String lines) {
     assertThat(read(lines).entries()).extracting(Entry::subject).containsExactly("cus-1", "cus-2");
   }
 

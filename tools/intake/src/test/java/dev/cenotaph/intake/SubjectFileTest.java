@@ -23,7 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SubjectFileTest {
   static SubjectFile read(String text) {
-    return SubjectFile.parse(text.getBytes(UTF_8), 100_000, Hints.NONE);
+    return read(text, Hints.NONE);
+  }
+
+  /** Says yes to the file's questions, which {@link QuestionsTest} is about. */
+  static SubjectFile read(String text, Hints hints) {
+    String word = SubjectFile.parse(text.getBytes(UTF_8), 100_000, hints).confirmation();
+    return SubjectFile.parse(text.getBytes(UTF_8), 100_000, hints.confirming(word));
   }
 
   static List<String> subjects(String text) {
@@ -91,7 +97,6 @@ class SubjectFileTest {
         arguments("subject\n#N/A", 2, "missing"),
         arguments("```csv\nsubject,n\na,1\n```", 4, "border"),
         arguments("```csv\nn,subject\n1,a\n```", 4, "border"),
-        arguments("10434\n10435\n10436\n104", 4, "cut off"),
         arguments("ticket,subject\nT-1,cus-1\n#T-2,cus-2", 3, "commented out"),
         arguments("subject\n'007", 2, "apostrophe"),
         arguments("subject\n4000123412341230", 2, "15th"),
@@ -166,7 +171,6 @@ class SubjectFileTest {
         arguments("subject,note\ncus-1,late\uFEFFcus-2", 2, "byte-order mark"),
         arguments("No,Name\ncus-1,Ann Lee\nName,Subject ID\nCy Young,cus-3", 2, "above the header"),
         arguments("Ann Lee;1041\nName,Subject ID\nCy Young,1043", 1, "above the header"),
-        arguments("name,subject id,date\nBo,10436,2027-01-02\nCy,104", 3, "cut off"),
         arguments("{\"id\":\"cus-1\"}", 1, "JSON"),
         arguments("subject,erasure_id,state\na,h1,cancelled", 2, "cancelled"));
   }
@@ -190,9 +194,7 @@ class SubjectFileTest {
         "Subject,Email/a|1,a@example.test/Bo,             # subject"
       })
   void theOperatorNamesTheColumn(String lines, String column) {
-    SubjectFile file =
-        SubjectFile.parse(
-            lines.replace('/', '\n').getBytes(UTF_8), 9, new Hints(column, false, List.of()));
+    SubjectFile file = read(lines.replace('/', '\n'), new Hints(column, false, List.of(), null));
     assertThat(file.entries()).extracting(Entry::subject).containsExactly("a|1", "Bo");
   }
 
@@ -201,7 +203,7 @@ class SubjectFileTest {
     String text = "subject,address\n1001,\"Flat 2\n12, High Street\"";
     assertThat(read(text).flaws()).extracting(Remark::line).containsExactly(3);
 
-    SubjectFile file = SubjectFile.parse(text.getBytes(UTF_8), 9, new Hints(null, true, List.of()));
+    SubjectFile file = read(text, new Hints(null, true, List.of(), null));
     assertThat(file.entries()).extracting(Entry::subject).containsExactly("1001");
     assertThat(file.notes()).extracting(Remark::line).contains(3);
   }
@@ -211,7 +213,7 @@ class SubjectFileTest {
     String text = "subject,note\ncus-1,\"urgent\na@example.test,x\ncus-3,screen 24\"";
 
     assertThat(read(text).flaws()).extracting(Remark::line).containsExactly(3, 4);
-    assertThat(SubjectFile.parse(text.getBytes(UTF_8), 9, new Hints(null, true, List.of())).flaws())
+    assertThat(read(text, new Hints(null, true, List.of(), null)).flaws())
         .extracting(Remark::line)
         .containsExactly(4);
   }
@@ -249,9 +251,7 @@ class SubjectFileTest {
 
   @Test
   void aNamedColumnThatIsMissingLeavesNothingToErase() {
-    SubjectFile file =
-        SubjectFile.parse(
-            "subject\ncus-1".getBytes(UTF_8), 9, new Hints("customer", false, List.of()));
+    SubjectFile file = read("subject\ncus-1", new Hints("customer", false, List.of(), null));
     assertThat(file.entries()).isEmpty();
     assertThat(file.flaws()).containsExactly(new Remark(1, "no column is named \"customer\""));
   }

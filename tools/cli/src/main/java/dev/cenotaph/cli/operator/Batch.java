@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The subjects of one command, each once and in order, with the lines that name them. */
 final class Batch {
@@ -24,14 +26,32 @@ final class Batch {
   private static final int REMARKS_SHOWN = 50;
 
   private final Map<String, List<Integer>> lines = new LinkedHashMap<>();
+  private @Nullable String questions;
 
   Batch(List<String> named) {
     named.forEach(subject -> lines.put(Ids.subject(subject), new ArrayList<>()));
   }
 
-  /** Says what it left unread. If any line is wrong, throws an exception that names the lines. */
-  void add(Path path, SubjectFile.Hints hints, PrintWriter notes) throws IOException {
-    SubjectFile file = SubjectFile.parse(bytes(path), MAX_LINES, hints);
+  /**
+   * Says what it left unread. If any line is wrong, throws an exception that names the lines.
+   *
+   * @param mayAsk whether the caller will put the file's {@link #questions} to the operator
+   */
+  void add(Path path, SubjectFile.Hints hints, boolean mayAsk, PrintWriter notes)
+      throws IOException {
+    byte[] content = bytes(path);
+    SubjectFile file = SubjectFile.parse(content, MAX_LINES, hints);
+    if (file.confirmation() != null) {
+      questions =
+          ("%s raises questions:\n  %s\nIf only some rows ask for an erasure, choose them with"
+                  + " --where 'COLUMN=VALUE'. A script says yes to all with --confirm %s.")
+              .formatted(
+                  path,
+                  file.flaws().stream().map(Remark::describe).collect(Collectors.joining("\n  ")),
+                  file.confirmation());
+      checkArgument(mayAsk, "Nothing was erased, because %s", questions);
+      file = SubjectFile.parse(content, MAX_LINES, hints.confirming(file.confirmation()));
+    }
     checkArgument(
         file.flawCount() == 0,
         "%s has %s bad line(s), so nothing was erased:\n  %s%s",
@@ -45,6 +65,11 @@ final class Batch {
     for (SubjectFile.Entry entry : file.entries()) {
       lines.computeIfAbsent(entry.subject(), unused -> new ArrayList<>(1)).add(entry.line());
     }
+  }
+
+  /** What only the operator can say about the file, and has not said yet. */
+  Optional<String> questions() {
+    return Optional.ofNullable(questions);
   }
 
   List<String> subjects() {

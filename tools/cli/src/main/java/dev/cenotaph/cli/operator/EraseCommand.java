@@ -84,6 +84,13 @@ public final class EraseCommand extends ClusterCommand {
   List<String> where = new ArrayList<>();
 
   @Option(
+      names = "--confirm",
+      paramLabel = "CODE",
+      description =
+          "Say yes to the questions about the file's other columns and its last line. They end with the code, which stays the same while they do.")
+  @Nullable String confirmation;
+
+  @Option(
       names = "--multiline-cells",
       description = "Take lines inside a cell's quotes as that cell's, even if they could be rows.")
   boolean multilineCells;
@@ -144,6 +151,7 @@ public final class EraseCommand extends ClusterCommand {
     checkArgument(report == null || !dryRun, "--dry-run has no results to --report");
     checkArgument(column == null || file != null, "--column needs a --file");
     checkArgument(where.isEmpty() || file != null, "--where needs a --file");
+    checkArgument(confirmation == null || file != null, "--confirm needs a --file");
     Instant dueAt = due == null ? null : DueCommand.parse(due);
     Batch batch = batch();
     if (dueAt != null && dueAt.isBefore(Instant.now())) {
@@ -155,6 +163,7 @@ public final class EraseCommand extends ClusterCommand {
     }
     if (dryRun) {
       preview(batch.subjects()).forEach(counts -> print(counts, counts.describe()));
+      batch.questions().ifPresent(progress()::println);
       return;
     }
     ListCheck check = new ListCheck(httpApi(), batch, progress());
@@ -203,7 +212,7 @@ public final class EraseCommand extends ClusterCommand {
 
   /** A reopened subject is erased only if the operator has named and seen it, or says to. */
   private Map<String, Long> generations(Batch batch, ListCheck check) throws IOException {
-    Map<String, Long> previewed = yes ? Map.of() : ask(batch.subjects());
+    Map<String, Long> previewed = yes ? Map.of() : ask(batch);
     if (!includeReopened) {
       return file == null ? previewed : Map.of();
     }
@@ -231,7 +240,8 @@ public final class EraseCommand extends ClusterCommand {
     }
     Batch batch = new Batch(named);
     if (file != null) {
-      batch.add(file, new SubjectFile.Hints(column, multilineCells, where), progress());
+      SubjectFile.Hints hints = new SubjectFile.Hints(column, multilineCells, where, confirmation);
+      batch.add(file, hints, dryRun || !yes, progress());
       checkArgument(
           report == null || !Files.exists(report) || !Files.isSameFile(file, report),
           "--report would overwrite the --file");
@@ -242,7 +252,8 @@ public final class EraseCommand extends ClusterCommand {
   }
 
   /** Gives the generations of those that were previewed. */
-  private Map<String, Long> ask(List<String> subjects) throws IOException {
+  private Map<String, Long> ask(Batch batch) throws IOException {
+    List<String> subjects = batch.subjects();
     List<RowCounts> all =
         preview(subjects.subList(0, Math.min(subjects.size(), PREVIEWS_BEFORE_ASKING)));
     // Second erasures and warnings are listed first, so that a long list cannot hide them.
@@ -265,9 +276,12 @@ public final class EraseCommand extends ClusterCommand {
       remarks()
           .printf(Locale.ROOT, "The other %,d were NOT counted.%n", subjects.size() - all.size());
     }
+    batch.questions().ifPresent(remarks()::println);
     confirm(
-        "Erase %s from every store? This cannot be undone."
-            .formatted(subjects.size() == 1 ? subjects.get(0) : subjects.size() + " subjects"));
+        "%s %s from every store? This cannot be undone."
+            .formatted(
+                batch.questions().isPresent() ? "Say yes to all, and erase" : "Erase",
+                subjects.size() == 1 ? subjects.get(0) : subjects.size() + " subjects"));
     return all.stream().collect(toMap(RowCounts::subject, RowCounts::generation));
   }
 
