@@ -9,7 +9,12 @@ class CenotaphError(Exception):
 
 
 class Unavailable(CenotaphError):
-    """No node gave an answer in time. A change may or may not have taken effect."""
+    """No node gave an answer in time. A change may or may not have taken effect.
+
+    Only if `unsent` is true has it surely not.
+    """
+
+    unsent = False
 
 
 class Refused(CenotaphError):

@@ -2,9 +2,10 @@
 
 import base64
 import itertools
+import threading
 import zlib
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -74,6 +75,13 @@ class _Pending:
         value = base64.b64encode(self.write.value).decode()
         return {**vars(self.write), "value": value, "idempotency_key": once.text}
 
+    def give_up(self, earlier: Unavailable) -> None:
+        """A write that has gone out in a batch may still land."""
+        state = "In doubt" if self.once else "Not sent"
+        error = Unavailable(f"{state}, since an earlier write failed. {earlier}")
+        error.unsent = self.once is None
+        self.ended, self.error = True, error
+
     @property
     def batchable(self) -> bool:
         return len(self.write.value) <= _BATCHED_VALUE_BYTES
@@ -124,8 +132,7 @@ class _Outage:
         for one in due if self._by_subject else []:
             subject = one.write.subject
             if why := self._by_subject.get(subject) or self._by_shard.get(self._shard_of(subject)):
-                one.ended = True
-                one.error = Unavailable(f"Not sent, since an earlier write failed. {why}")
+                one.give_up(why)
         return [one for one in due if not one.ended]
 
 
@@ -146,17 +153,16 @@ class Store:
     def delete(self, subject: str, generation: int, key: str) -> None:
         self._change(subject, generation, key, None)
 
-    def put_many(self, writes: Sequence[Write]) -> list[CenotaphError | None]:
+    def put_many(self, writes: Iterable[Write]) -> list[CenotaphError | None]:
         """Gives each write's error, or None if it is stored.
 
         Writes share calls, and each subject's are made in order. Once a write is Unavailable, those
-        that are still to go to its shard are Unavailable too, unsent.
+        that are still to go to its shard are Unavailable too, and say whether they are `unsent`.
         """
-        for write in writes:
-            checked(write.subject)
-            checked(write.key)
-            _whole(write.value)
-        pending = [_Pending(write) for write in writes]
+        pending = [
+            _Pending(Write(checked(w.subject), w.generation, checked(w.key), _whole(w.value)))
+            for w in writes
+        ]
         outage = _Outage(self._known_shard)
 
         def send(put: Callable[[list[_Pending]], None], group: list[_Pending]) -> None:
@@ -168,12 +174,11 @@ class Store:
             for one in run:
                 send(self._put_singly, [one])
 
-        with ThreadPoolExecutor(_CALLS_AT_ONCE) as threads:
-            for wave in _waves(pending):
-                due = [run for run in wave if outage.spare(run)]
-                list(threads.map(partial(send, self._put_batch), self._batches(due)))
-                left = ([one for one in run if not one.ended] for run in due)
-                list(threads.map(send_singly, filter(None, left)))
+        for wave in _waves(pending):
+            due = [run for run in wave if outage.spare(run)]
+            _side_by_side(partial(send, self._put_batch), self._batches(due))
+            left = ([one for one in run if not one.ended] for run in due)
+            _side_by_side(send_singly, filter(None, left))
         return [one.error for one in pending]
 
     def get(self, subject: str, key: str) -> bytes | None:
@@ -327,6 +332,34 @@ class Store:
             raise ValueError(f"{self._name} is no built-in store")
         # Part-way through a split, a shard may serve no subject yet.
         self._table = [shard for shard in table if shard.modulus]
+
+
+def _side_by_side(call: Callable[[list[_Pending]], None], groups: Iterable[list[_Pending]]) -> None:
+    """It has threads of its own, since Python closes every executor when the main thread ends."""
+    queue = deque(groups)
+    raised: list[BaseException] = []
+
+    def take() -> list[_Pending] | None:
+        with suppress(IndexError):
+            return queue.popleft()
+        return None
+
+    def work() -> None:
+        try:
+            while group := take():
+                call(group)
+        except BaseException as error:
+            queue.clear()
+            raised.append(error)
+
+    others = [threading.Thread(target=work) for _ in range(min(_CALLS_AT_ONCE, len(queue)) - 1)]
+    for thread in others:
+        thread.start()
+    work()
+    for thread in others:
+        thread.join()
+    if raised:
+        raise raised[0]
 
 
 def _whole(value: object) -> bytes:

@@ -85,7 +85,7 @@ def test_case(case: Any, tmp_path: Path) -> None:
         calls: dict[str, Callable[[Any], object]] = {
             "put": lambda size: store.put("ann", 1, "k", bytes(size)),
             "put_many": lambda sizes: [
-                error and type(error).__name__
+                "unsent" if getattr(error, "unsent", False) else error and type(error).__name__
                 for error in store.put_many(
                     [cenotaph.Write("ann", 1, "k", bytes(n)) for n in sizes]
                 )

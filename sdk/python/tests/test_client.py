@@ -1,4 +1,7 @@
+import array
 import json
+import subprocess
+import sys
 from collections import Counter
 from typing import Any
 
@@ -50,6 +53,27 @@ def test_batches_give_each_outcome_and_keep_a_subjects_order(cluster: RunningClu
     assert refused == {"batch-0", "batch-1"}
     assert ledger.get("batch-7", "k") == b"47"
     assert len(list(ledger.rows("long"))) == 1100
+
+
+def test_a_batch_stores_all_of_a_generator_and_of_wide_values(cluster: RunningCluster) -> None:
+    ledger = cluster.app.store("ledger")
+    floats: Any = memoryview(array.array("d", range(20_000)))
+
+    assert ledger.put_many(cenotaph.Write("wide", 1, key, floats) for key in "ab") == [None, None]
+    assert ledger.get("wide", "b") == floats.tobytes()
+
+
+def test_batches_go_on_after_the_main_thread_has_returned(cluster: RunningCluster) -> None:
+    program = """if True:
+        import sys, threading, cenotaph
+        def write():
+            threading.main_thread().join()
+            writes = [cenotaph.Write(f"late-{n}", 1, "k", bytes(10_000)) for n in range(3)]
+            print(cenotaph.Cluster(sys.argv[1]).store("ledger").put_many(writes))
+        threading.Thread(target=write).start()
+        """
+    said = subprocess.check_output([sys.executable, "-c", program, cluster.dir / "app.json"])
+    assert said.strip() == b"[None, None, None]"
 
 
 def test_bad_ids_held_subjects_and_wrong_roles_are_told_apart(cluster: RunningCluster) -> None:

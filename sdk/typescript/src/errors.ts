@@ -4,7 +4,10 @@ export class CenotaphError extends Error {
 }
 
 /** No node gave an answer in time. A change may or may not have taken effect. */
-export class Unavailable extends CenotaphError {}
+export class Unavailable extends CenotaphError {
+  /** Only if this is true has the change surely not taken effect. */
+  unsent = false;
+}
 
 /** The gate refused a write, and audited it. Never send it again with a newer generation. */
 export class Refused extends CenotaphError {

@@ -1,3 +1,4 @@
+import { isUint8Array } from "node:util/types";
 import { crc32 } from "node:zlib";
 import { CenotaphError, Problem, Refused, Unavailable } from "./errors.js";
 import { items, post, type Request, type Response, type Rounds, type Transport } from "./http.js";
@@ -79,8 +80,12 @@ class Outage {
     for (const one of due) {
       const { subject } = one.write;
       const why = this.#bySubject.get(subject) ?? this.#byShard.get(this.shardOf(subject));
-      if (why)
-        one.outcome = new Unavailable(`Not sent, since an earlier write failed. ${why.message}`);
+      if (!why) continue;
+      // A write that has gone out in a batch may still land.
+      const state = one.once ? "In doubt" : "Not sent";
+      const error = new Unavailable(`${state}, since an earlier write failed. ${why.message}`);
+      error.unsent = !one.once;
+      one.outcome = error;
     }
     return due.filter((one) => one.outcome === undefined);
   }
@@ -100,8 +105,8 @@ export class Store {
   ) {}
 
   /** Resolves once the row is durable, or throws Refused. A resent write is stored once. */
-  put(subject: string, generation: number, key: string, value: Uint8Array): Promise<void> {
-    return this.#change("PUT", subject, generation, key, value);
+  async put(subject: string, generation: number, key: string, value: Uint8Array): Promise<void> {
+    return this.#change("PUT", subject, generation, key, copyOf(value));
   }
 
   delete(subject: string, generation: number, key: string): Promise<void> {
@@ -111,14 +116,12 @@ export class Store {
   /**
    * Gives each write's error, or null if it is stored. Writes share calls, and each subject's are
    * made in order. Once a write is Unavailable, those that are still to go to its shard are
-   * Unavailable too, unsent.
+   * Unavailable too, and say whether they are `unsent`.
    */
   async putMany(writes: readonly Write[]): Promise<(CenotaphError | null)[]> {
-    for (const { subject, key } of writes) {
-      checked(subject);
-      checked(key);
-    }
-    const pending = writes.map((write): Pending => ({ write }));
+    const pending = [...writes].map(({ subject, generation, key, value }): Pending => ({
+      write: { subject: checked(subject), generation, key: checked(key), value: copyOf(value) },
+    }));
     const outage = new Outage((subject) => ownerIn(this.#table, subject)?.shard);
     const send = async (group: Pending[], put: (group: Pending[]) => Promise<void>) => {
       const due = outage.spare(group);
@@ -325,6 +328,12 @@ export class Store {
     // Part-way through a split, a shard may serve no subject yet.
     this.#table = table.filter((one) => one.modulus > 0);
   }
+}
+
+/** The caller may fill its own array again while the write is under way. */
+function copyOf(value: unknown): Buffer {
+  if (!isUint8Array(value)) throw new TypeError("A value is a Uint8Array, such as a Buffer");
+  return Buffer.from(value);
 }
 
 function batchable({ write }: Pending): boolean {

@@ -102,7 +102,9 @@ for (const one of JSON.parse(readFileSync("../client-cases.json", "utf8")) as Ca
     const byName: Record<string, (argument: never) => Promise<unknown>> = {
       put: (size) => store.put("ann", 1, "k", Buffer.alloc(size)),
       put_many: async (sizes: number[]) =>
-        (await store.putMany(sizes.map(write))).map((error) => error && error.name),
+        (await store.putMany(sizes.map(write))).map((error) =>
+          error && "unsent" in error && error.unsent ? "unsent" : error && error.name,
+        ),
       take: async (most) => (await store.take(most)).map((job) => job.id),
       ack: (id) => store.ack({ ...write(0), id }),
       erase_many: (ids) => cluster.authority.eraseMany(ids),

@@ -65,6 +65,20 @@ test("batches give each outcome, and keep a subject's order", async () => {
   assert.equal((await all(ledger.rows("long"))).length, 1100);
 });
 
+test("a value is stored as it was given, or refused", async () => {
+  const floats = new Float32Array([0.5, 300]) as unknown as Uint8Array;
+  const write = { subject: "typed", generation: 1, key: "k" };
+  await assert.rejects(ledger.putMany([{ ...write, value: floats }]), TypeError);
+  await assert.rejects(ledger.put("typed", 1, "k", floats), TypeError);
+  assert.equal(await ledger.get("typed", "k"), null);
+
+  const value = bytes("given");
+  const stored = ledger.putMany([{ ...write, value }]);
+  value.fill(0);
+  assert.deepEqual(await stored, [null]);
+  assert.deepEqual(await ledger.get("typed", "k"), bytes("given"));
+});
+
 test("bad ids, held subjects, wrong roles and dead nodes are told apart", async () => {
   await assert.rejects(authority.eraseMany(["fine", "two words"]), RangeError);
   await assert.rejects(cluster.app.authority.erase("fine"), Problem);
