@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.v1.Row;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A job taken from a queue. Whatever it writes carries the generation that it was queued with. */
 public final class Job {
@@ -11,6 +12,7 @@ public final class Job {
   private final JobWrites writes;
   private final long requestedAtNanos;
   private final AtomicBoolean hasSlot = new AtomicBoolean(true);
+  private volatile @Nullable Long begunAtNanos;
   private volatile boolean dropped;
   private volatile boolean lostWrite;
 
@@ -86,6 +88,21 @@ public final class Job {
   /** Removes a row of the job's subject, as {@link #put} writes one. */
   public CompletableFuture<Void> delete(StoreClient store, String key) {
     return writes.send(store, Write.delete(subject(), generation(), key));
+  }
+
+  Job begin() {
+    begunAtNanos = System.nanoTime();
+    return this;
+  }
+
+  /** How long ago its handler began, which is 0 while the job waits for the executor. */
+  long nanosInHandler() {
+    Long begun = begunAtNanos;
+    return begun == null ? 0 : System.nanoTime() - begun;
+  }
+
+  boolean hasSlot() {
+    return hasSlot.get();
   }
 
   /** True for the first call alone. */

@@ -133,7 +133,7 @@ final class ShardWorker {
       Job job = new Job(row, requestedAtNanos, options);
       ends[jobs.size()] =
           CompletableFuture.completedFuture(job)
-              .thenComposeAsync(handler::handle, options.executor())
+              .thenComposeAsync(due -> handler.handle(due.begin()), options.executor())
               .whenComplete((done, thrown) -> finished(job, thrown));
       jobs.add(job);
     }
@@ -151,9 +151,16 @@ final class ShardWorker {
 
   /**
    * The queue now hands the job out again, so one that hangs would take slot after slot. If it does
-   * succeed later, it is still acknowledged.
+   * succeed later, it is still acknowledged. A job that waits for the executor keeps its slot,
+   * since no further job could begin either.
    */
   private void overdue(Job job) {
+    long nanosLeft = options.visibility().toNanos() - job.nanosInHandler();
+    if (nanosLeft > 0 && job.hasSlot()) {
+      CompletableFuture.delayedExecutor(nanosLeft, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> overdue(job));
+      return;
+    }
     if (!job.leaveSlot()) {
       return;
     }

@@ -11,8 +11,8 @@ import java.util.concurrent.ForkJoinPool;
  *
  * @param concurrency jobs in progress at once, shared evenly among the queue's shards; each shard
  *     gets at least one
- * @param visibility how long a job may take before the queue hands it out again. It then no longer
- *     counts as in progress.
+ * @param visibility how long a job may take before the queue hands it out again. A job whose
+ *     handler has run for that long no longer counts as in progress.
  * @param executor where handlers start
  */
 public record WorkerOptions(

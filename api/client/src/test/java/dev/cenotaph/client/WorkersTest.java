@@ -13,12 +13,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Handler;
@@ -322,6 +325,25 @@ class WorkersTest {
 
     hung.complete(null);
     await().until(() -> queue.acked.contains(1L));
+    workers.close();
+  }
+
+  @Test
+  void aJobThatWaitsForTheExecutorKeepsItsSlot() {
+    enqueue(3);
+    BlockingQueue<Runnable> waiting = new LinkedBlockingQueue<>();
+    Workers workers =
+        Workers.start(
+            client.store("queue"),
+            new WorkerOptions(1, Duration.ofMillis(20), waiting::add, new WorkerListener() {}),
+            job -> CompletableFuture.completedFuture(null));
+
+    await().during(Duration.ofMillis(500)).until(() -> waiting.size() == 1);
+
+    for (int job = 0; job < 3; job++) {
+      await().until(waiting::poll, Objects::nonNull).run();
+    }
+    await().until(() -> queue.acked.size() == 3);
     workers.close();
   }
 
