@@ -12,7 +12,7 @@
     </encoder>
   </appender>
   <include resource="logback-levels.xml"/>
-  <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
+  <root level="${libraries}">
     <appender-ref ref="stdout"/>
   </root>
 </configuration>

@@ -30,7 +30,7 @@
   <logger name="dev.cenotaph.core.Fatal">
     <appender-ref ref="stderr"/>
   </logger>
-  <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
+  <root level="${libraries}">
     <appender-ref ref="file"/>
   </root>
 </configuration>

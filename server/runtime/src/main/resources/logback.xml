@@ -6,7 +6,7 @@
     </encoder>
   </appender>
   <include resource="logback-levels.xml"/>
-  <root level="${CENOTAPH_LIBRARY_LOG:-WARN}">
+  <root level="${libraries}">
     <appender-ref ref="stderr"/>
   </root>
 </configuration>

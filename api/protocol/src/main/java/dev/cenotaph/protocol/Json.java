@@ -1,5 +1,7 @@
 package dev.cenotaph.protocol;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -15,11 +17,14 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.google.common.primitives.Primitives;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.stream.Collectors;
 
 /** JSON as every file and API here has it: snake_case names, and no unknown or repeated field. */
@@ -69,6 +74,9 @@ public final class Json {
         throw new IllegalArgumentException("expected a JSON object, not null");
       }
       return value;
+    } catch (MismatchedInputException e) {
+      // Its own message quotes the value, which may be a secret.
+      throw new IllegalArgumentException(explain(e));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(explain(e), e);
     } catch (IOException e) {
@@ -89,13 +97,36 @@ public final class Json {
       return "unknown field \"%s\"; the fields there are %s"
           .formatted(field, unknown.getKnownPropertyIds());
     }
-    if (e instanceof MismatchedInputException wrong && wrong.getTargetType() == String.class) {
-      return "field \"" + field + "\" must be a JSON string";
+    if (e instanceof MismatchedInputException wrong) {
+      String expected = describe(requireNonNullElse(wrong.getTargetType(), Object.class));
+      return field.isEmpty()
+          ? "expected " + expected + ", and nothing else"
+          : "field \"" + field + "\" must be " + expected;
     }
     String cause =
         e.getCause() instanceof IllegalArgumentException invalid
             ? invalid.getMessage()
             : e.getOriginalMessage();
     return field.isEmpty() ? String.valueOf(cause) : "field \"" + field + "\": " + cause;
+  }
+
+  private static String describe(Class<?> type) {
+    Class<?> boxed = Primitives.wrap(type);
+    if (type.isEnum()) {
+      return "one of " + MAPPER.valueToTree(type.getEnumConstants());
+    } else if (boxed == Boolean.class) {
+      return "true or false";
+    } else if (boxed == Integer.class || boxed == Long.class) {
+      return "a whole number";
+    } else if (Number.class.isAssignableFrom(boxed)) {
+      return "a number";
+    } else if (type == byte[].class) {
+      return "a JSON string in Base64";
+    } else if (type.isArray() || Collection.class.isAssignableFrom(type)) {
+      return "a JSON array";
+    }
+    return type == String.class || type == URI.class || type == Path.class
+        ? "a JSON string"
+        : "a JSON object";
   }
 }
