@@ -7,25 +7,22 @@ import dev.cenotaph.kafka.Outcome;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-/** A Kafka store joins a cluster of the last release, and then goes through the next upgrade. */
+/** A Kafka store joins a cluster of the last release, and then goes through its upgrade. */
 class KafkaUpgradeCheck extends MixedBuilds {
   @Test
-  void itJoinsOnlyAtLevel6AndThenOutlastsAnUpgrade() throws Exception {
+  void itOutlastsTheUpgrade() throws Exception {
     up(
         Build.RELEASED,
         "{\"stores\": [{\"name\": \"ledger\", \"kind\": \"key-value\"}], \"hubs\": 2}");
     String old = eraseAnother();
     try (KafkaStage stage = new KafkaStage(dir, () -> cluster)) {
       stage.createTopic("jobs", 2);
-      restartAll(Build.THIS);
-      assertThat(stage.add(4, "jobs", "fenced", GROUP)).contains("Run cenotaph upgrade first");
-      upgrade(0);
       stage.add(0, "jobs", "fenced", GROUP);
       cluster.awaitComplete(old);
 
       stage.send("jobs", 1, "ann", "bo");
       String id = cluster.erase("ann");
-      restartAll(Build.NEXT);
+      restartAll(Build.THIS);
       upgrade(0);
       assertThat(stage.send("jobs", 1, "ann")).containsExactly(new Outcome.Refused("erased", 2));
       stage.assertStaysPending(id, "jobs");

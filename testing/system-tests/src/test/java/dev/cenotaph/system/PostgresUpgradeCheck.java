@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class PostgresUpgradeCheck extends MixedBuilds {
   private static final String TOPOLOGY =
       """
-      {"stores": [{"name": "shop", "kind": "external"}], "leases": {"shop": {"seconds": 5, "use": "always"}}}""";
+      {"stores": [{"name": "shop", "kind": "external"}], "leases": {"shop": {"seconds": 5}}}""";
 
   private final List<String> erasures = new ArrayList<>();
 
@@ -64,7 +64,7 @@ class PostgresUpgradeCheck extends MixedBuilds {
   }
 
   @Test
-  void rowsThatTheReleaseKeptCanBeHeldOnceTheLevelIsRaised() throws Exception {
+  void rowsThatTheReleaseHeldStayThroughTheUpgrade() throws Exception {
     up(Build.RELEASED, TOPOLOGY);
     try (TestServer server = TestServer.start()) {
       server.sql(HeldLoans.TABLE + ";" + HeldLoans.ROWS);
@@ -76,16 +76,14 @@ class PostgresUpgradeCheck extends MixedBuilds {
       try (AgentProcess agent = agent(Build.RELEASED)) {
         agent.awaitReady();
         loans.erase();
+        loans.hold().expect(201);
         for (String node : List.of("authority-0", "authority-1", "authority-2")) {
           restart(node, Build.THIS);
         }
-        // This agent would not ask about it.
-        assertThat(loans.hold().expect(409).body()).contains("feature level");
       }
       try (AgentProcess agent = agent(Build.THIS)) {
         agent.awaitReady();
         assertThat(upgrade(0, "--wait")).contains("is now " + Levels.NEWEST);
-        loans.hold().expect(201);
         server.sql(HeldLoans.AN_HOUR_PASSES);
 
         loans.checkThatOnlyTheHeldStayUntilTheHoldIsLifted(server);

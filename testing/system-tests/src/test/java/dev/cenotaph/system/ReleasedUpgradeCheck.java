@@ -52,10 +52,8 @@ class ReleasedUpgradeCheck extends MixedBuilds {
       roll("ledger-4", Build.THIS, writer);
       crm.offersLocalFence = true;
       Map<String, String> local = Map.of("fence", "local");
-      assertThat(cluster.operate("POST", "/v1/stores/crm/fence", local).expect(409).body())
-          .contains("feature level");
-      assertThat(upgrade(0, "--wait")).contains("is now " + Levels.NEWEST);
       cluster.operate("POST", "/v1/stores/crm/fence", local).expect(200);
+      assertThat(upgrade(0, "--wait")).contains("is now " + Levels.NEWEST);
       soon()
           .until(
               () -> cluster.look("/v1/stores").json().findValuesAsText("fence").contains("local"));

@@ -15,20 +15,20 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class CommandFieldsTest {
-  /** Members of 0.5.0 would skip any other, and so reach another state. Never add to the list. */
+  /** Members of 0.6.0 would skip any other, and so reach another state. Never add to the list. */
   @Test
-  void everyFieldThatLevelFiveLacksHasItsSinceLevel() throws IOException {
+  void everyFieldThatLevelSixLacksHasItsSinceLevel() throws IOException {
     Set<String> unmarked = new TreeSet<>();
     collect(Command.getDescriptor(), unmarked);
 
-    Resources.readLines(Resources.getResource("level-5-fields.txt"), UTF_8)
+    Resources.readLines(Resources.getResource("level-6-fields.txt"), UTF_8)
         .forEach(unmarked::remove);
     assertThat(unmarked).isEmpty();
   }
 
   private static void collect(Descriptor message, Set<String> unmarked) {
     for (FieldDescriptor field : message.getFields()) {
-      if (field.getOptions().getExtension(LevelsProto.sinceLevel) <= Levels.OF_0_5
+      if (field.getOptions().getExtension(LevelsProto.sinceLevel) <= Levels.OF_0_6
           && unmarked.add(message.getName() + "." + field.getName() + " " + field.getNumber())
           && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
         collect(field.getMessageType(), unmarked);
