@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.levels.Levels;
@@ -38,11 +39,17 @@ class KeptFolderTest {
   /** From 0.3.0 on, a folder also has this store, whose two shards have three copies each. */
   private static final List<String> VAULT = List.of("vault-0", "vault-1", "vault-2");
 
+  /**
+   * From 0.6.0 on, it also has these. Each of their three nodes has five copies, and so a journal,
+   * and their engines have borrowed the values from the logs.
+   */
+  private static final List<String> CROWDED = List.of("accounts", "events", "scans");
+
   private static final String LARGE = "x".repeat(2_000_000);
 
   /** From 0.4.0 on, erasures' ids leap ahead at a recovery. */
   private static final Map<String, Long> ID_LEAPS =
-      Map.of("0.4.0.tar.gz", 1_800_584_593_368_775L, "0.5.0.tar.gz", 1_800_645_200_065_775L);
+      Map.of("0.4.0.tar.gz", 1_800_584_593_368_775L, "0.5.0.tar.gz", 1_800_645_200_065_775L, "0.6.0.tar.gz", 1_800_700_752_177_775L);
 
   @TempDir Path dir;
   private long leap;
@@ -70,8 +77,8 @@ class KeptFolderTest {
       checkTokens(cluster);
       checkAudit(cluster);
       checkProof(cluster);
-      if (hasVault(cluster)) {
-        checkCopies(cluster);
+      for (String store : storesWithCopies(cluster)) {
+        checkCopies(cluster, store);
       }
 
       for (String node : NODES) {
@@ -149,7 +156,7 @@ class KeptFolderTest {
   /** Only before a recovery, after which stores purge again. */
   private static void checkPurge(TestCluster cluster) {
     assertThat(cluster.erasure("1").get("stores"))
-        .hasSize(hasVault(cluster) ? 7 : 6)
+        .hasSize(NODES.size() + storesWithCopies(cluster).size())
         .allMatch(store -> store.hasNonNull("purged_at"));
   }
 
@@ -174,34 +181,43 @@ class KeptFolderTest {
     return cluster.layout.nodes().containsAll(VAULT);
   }
 
-  /** The first node had missed the last write and the last erasure, so it must catch up. */
-  private static void checkCopies(TestCluster cluster) throws IOException {
-    for (String node : VAULT) {
+  private static List<String> storesWithCopies(TestCluster cluster) {
+    return Stream.concat(Stream.of("vault"), CROWDED.stream())
+        .filter(store -> cluster.layout.nodes().contains(store + "-0"))
+        .toList();
+  }
+
+  /** The vault's first node had missed the last write and the last erasure, so it must catch up. */
+  private static void checkCopies(TestCluster cluster, String store) throws IOException {
+    List<String> nodes = List.of(store + "-0", store + "-1", store + "-2");
+    int copies = CROWDED.contains(store) ? 15 : 6;
+    for (String node : nodes) {
       cluster.awaitCount(node, "live", 3);
       for (String erased : List.of("purged", "erased", "partial")) {
         assertThat(cluster.count(node, erased)).as("%s on %s", erased, node).isZero();
       }
     }
-    for (String stopped : VAULT) {
+    for (String stopped : nodes) {
       soon()
           .until(
-              () -> cluster.look("/v1/shards?store=vault").json().findValuesAsText("in_sync"),
-              Collections.nCopies(6, "true")::equals);
+              () -> cluster.look("/v1/shards?store=" + store).json().findValuesAsText("in_sync"),
+              Collections.nCopies(copies, "true")::equals);
       cluster.processes.stop(stopped);
-      assertThat(rowsOfVault(cluster, "live"))
+      assertThat(rowsOfPrimary(cluster, nodes, "live"))
           .containsExactlyInAnyOrder("first@1", "second@1", "logged@1");
-      assertThat(rowsOfVault(cluster, "held")).containsExactly("first@1");
-      assertThat(rowsOfVault(cluster, "reopened")).containsExactly("again@3");
+      assertThat(rowsOfPrimary(cluster, nodes, "held")).containsExactly("first@1");
+      assertThat(rowsOfPrimary(cluster, nodes, "reopened")).containsExactly("again@3");
       cluster.restart(stopped);
     }
   }
 
-  private static List<String> rowsOfVault(TestCluster cluster, String subject) {
+  private static List<String> rowsOfPrimary(
+      TestCluster cluster, List<String> nodes, String subject) {
     Optional<String> primary =
         soon()
             .until(
                 () ->
-                    VAULT.stream()
+                    nodes.stream()
                         .filter(node -> cluster.rows(node, subject).status() == 200)
                         .findAny(),
                 Optional::isPresent);
@@ -217,9 +233,10 @@ class KeptFolderTest {
         String value = read(cluster, node, path(subject) + "/rows/large").expect(200).body();
         assertThat(value.equals(LARGE)).as("the large value is whole").isTrue();
       } else {
+        int length = CROWDED.stream().anyMatch(node::startsWith) ? 600 : 0;
         assertThat(Io.call(row.get("value")::binaryValue))
             .asString(UTF_8)
-            .isEqualTo(subject + " wrote " + key);
+            .isEqualTo(Strings.padEnd(subject + " wrote " + key, length, ' '));
       }
       found.add(key + "@" + row.get("generation"));
     }
