@@ -59,7 +59,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
     this.each = each;
     this.level = level;
     probe = new ConditionProbe(calls, keys, each);
-    prefix = new PrefixCheck(calls, keys, settings, each);
+    prefix = new PrefixCheck(calls, keys, settings);
     inner = new InnerStores(calls, settings.bucket(), files);
     sweep = new FolderSweep(calls);
     pages = new FolderPages(calls, each);

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -36,6 +37,8 @@ import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.retries.DefaultRetryStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -54,7 +57,7 @@ import software.amazon.awssdk.services.s3.model.StorageClass;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
- * The S3 requests that a hub makes to one bucket. None is ever sent twice: a second copy of a
+ * The S3 requests that a hub makes to one bucket. No change is ever sent twice: a second copy of a
  * placeholder could land after a sweep, and let a late fill in. Thread-safe.
  */
 final class S3Calls {
@@ -65,6 +68,8 @@ final class S3Calls {
 
   static final Duration TIMEOUT = Duration.ofSeconds(8);
 
+  private static final int READ_ATTEMPTS = 5;
+  private static final Set<Integer> PASSING = Set.of(429, 500, 502, 503, 504);
   private static final String PLACEHOLDER = "cenotaph-placeholder";
   private static final Duration UPLOAD_LIFE = Duration.ofMinutes(15);
   private static final List<String> CONTENT_HEADERS =
@@ -105,27 +110,44 @@ final class S3Calls {
   private final String bucket;
   private final String ownPrefix;
   private final S3Client s3;
+
+  /** Asks again after the passing errors that S3 documents, such as throttling. */
+  private final S3Client reader;
+
   private final S3Presigner signer;
 
   S3Calls(BucketSettings settings, SdkHttpClient http, ScheduledExecutorService timers) {
     bucket = settings.bucket();
     ownPrefix = settings.prefix();
     S3Access access = settings.access();
-    s3 =
-        access
-            .client(http)
-            .overrideConfiguration(
-                each ->
-                    each.retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .apiCallTimeout(TIMEOUT)
-                        .scheduledExecutorService(timers))
-            .build();
+    Function<RetryStrategy, S3Client> client =
+        retries ->
+            access
+                .client(http)
+                .overrideConfiguration(
+                    each ->
+                        each.retryStrategy(retries)
+                            .apiCallTimeout(TIMEOUT)
+                            .scheduledExecutorService(timers))
+                .build();
+    s3 = client.apply(AwsRetryStrategy.doNotRetry());
+    reader =
+        client.apply(
+            DefaultRetryStrategy.standardStrategyBuilder()
+                .useClientDefaults(false)
+                .retryOnException(S3Calls::passes)
+                .maxAttempts(READ_ATTEMPTS)
+                .build());
     signer = access.signer();
+  }
+
+  private static boolean passes(Throwable failure) {
+    return failure instanceof SdkServiceException answer && PASSING.contains(answer.statusCode());
   }
 
   /** HeadBucket needs the right to list the whole bucket, which keys for one prefix lack. */
   void ping() throws StoreFailure {
-    if (unless(Set.of(403), "HeadBucket", () -> s3.headBucket(ask -> ask.bucket(bucket)))
+    if (unless(Set.of(403), "HeadBucket", () -> reader.headBucket(ask -> ask.bucket(bucket)))
         .isEmpty()) {
       objects(ownPrefix, "", 1);
     }
@@ -137,7 +159,7 @@ final class S3Calls {
             Set.of(403),
             "ListObjectsV2",
             () ->
-                s3.listObjectsV2(
+                reader.listObjectsV2(
                     ask -> ask.bucket(bucket).maxKeys(limit).encodingType(EncodingType.URL)))
         .map(ListObjectsV2Response::contents);
   }
@@ -207,7 +229,9 @@ final class S3Calls {
     ListObjectVersionsResponse page =
         call(
             "ListObjectVersions",
-            () -> s3.listObjectVersions(ask.bucket(bucket).encodingType(EncodingType.URL).build()));
+            () ->
+                reader.listObjectVersions(
+                    ask.bucket(bucket).encodingType(EncodingType.URL).build()));
     if (page.isTruncated() == null) {
       throw new StoreFailure("ListObjectVersions answered with no listing");
     }
@@ -251,7 +275,7 @@ final class S3Calls {
         call(
             "ListObjectsV2",
             () ->
-                s3.listObjectsV2(
+                reader.listObjectsV2(
                     ask.bucket(bucket).prefix(prefix).encodingType(EncodingType.URL).build()));
     if (page.isTruncated() == null
         || !page.contents().stream().allMatch(one -> one.key().startsWith(prefix))) {
@@ -265,7 +289,7 @@ final class S3Calls {
     return unless(
             Set.of(403),
             "GetBucketVersioning",
-            () -> s3.getBucketVersioning(ask -> ask.bucket(bucket)))
+            () -> reader.getBucketVersioning(ask -> ask.bucket(bucket)))
         .map(answer -> !Strings.isNullOrEmpty(answer.statusAsString()))
         .orElse(true);
   }
@@ -275,7 +299,7 @@ final class S3Calls {
     return unless(
             Set.of(400, 403, 404, 405, 501),
             "GetObjectLockConfiguration",
-            () -> s3.getObjectLockConfiguration(ask -> ask.bucket(bucket)))
+            () -> reader.getObjectLockConfiguration(ask -> ask.bucket(bucket)))
         .map(answer -> answer.objectLockConfiguration())
         .map(lock -> lock.rule())
         .map(rule -> rule.defaultRetention())
@@ -354,7 +378,8 @@ final class S3Calls {
 
   private Optional<HeadObjectResponse> rawHead(String key) throws StoreFailure {
     AtomicBoolean forbidden = new AtomicBoolean();
-    Supplier<HeadObjectResponse> request = () -> s3.headObject(ask -> ask.bucket(bucket).key(key));
+    Supplier<HeadObjectResponse> request =
+        () -> reader.headObject(ask -> ask.bucket(bucket).key(key));
     Optional<HeadObjectResponse> answer =
         unless(
             status -> {
@@ -396,6 +421,15 @@ final class S3Calls {
     return cold && !Strings.nullToEmpty(object.restore()).contains("ongoing-request=\"false\"");
   }
 
+  /** Whether the object is there now. Erasures must go on in a bucket that takes no writes. */
+  boolean leaveMarker(String key) {
+    try {
+      return head(key).isPresent() || (!locksNewObjects() && createPlaceholder(key).isPresent());
+    } catch (StoreFailure e) {
+      return false;
+    }
+  }
+
   /** Gives the new placeholder's ETag, or nothing if the key is taken. */
   Optional<String> createPlaceholder(String key) throws StoreFailure {
     byte[] random = new byte[PLACEHOLDER_BYTES];
@@ -421,7 +455,7 @@ final class S3Calls {
             Set.of(404, 416),
             "GetObject",
             () ->
-                s3.getObject(
+                reader.getObject(
                     ask -> ask.bucket(bucket).key(key).range(range),
                     (answer, body) -> {
                       if (isPlaceholder(answer.metadata())) {
@@ -454,7 +488,7 @@ final class S3Calls {
         unless(
                 Set.of(404, 416),
                 "GetObject",
-                () -> s3.getObject(ask -> ask.bucket(bucket).key(key).range(range)))
+                () -> reader.getObject(ask -> ask.bucket(bucket).key(key).range(range)))
             .orElse(null);
     if (body == null) {
       return range == null ? Optional.empty() : open(key, tag, null);

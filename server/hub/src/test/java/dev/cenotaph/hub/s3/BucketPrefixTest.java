@@ -73,11 +73,14 @@ class BucketPrefixTest extends BucketFixture {
   }
 
   @Test
-  void manyFoldersOfFilesNeedNoWordUnlessAnOddOneHoldsFolders() throws Exception {
+  void manyFoldersOfFilesNeedNoWordUnlessOneHoldsFolders() throws Exception {
     server.createBucket(name, false);
     IntStream.range(10, 70)
         .parallel()
-        .forEach(i -> server.plant(name, "app/day-" + i + "/log", "x"));
+        .forEach(
+            i ->
+                server.plant(
+                    name, "app/" + (char) ('a' + i / 10) + (char) ('a' + i % 10) + "/log", "x"));
     assertThat(under("app", false).countThrough(List.of(first("ann")))).containsExactly(0L);
 
     server.plant(name, "app/people/ann/scan", "x");

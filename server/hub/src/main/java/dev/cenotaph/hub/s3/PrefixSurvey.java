@@ -1,0 +1,62 @@
+package dev.cenotaph.hub.s3;
+
+import com.google.common.base.Stopwatch;
+import dev.cenotaph.hub.connector.StoreFailure;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks at every key under a prefix, a few pages at a time, since no sample shows that the
+ * subjects' folders do not lie deeper. After its first walk it takes one step a minute.
+ * Thread-safe.
+ */
+final class PrefixSurvey {
+  private static final Duration REST = Duration.ofMinutes(1);
+
+  /** Says that a long walk has found no folder in a folder, so that no later hub waits for one. */
+  private static final String MARKER = ".cenotaph-flat";
+
+  private final S3Calls calls;
+  private final BucketKeys keys;
+  private final int pagesPerStep;
+  private final Stopwatch rested = Stopwatch.createUnstarted();
+  private @Nullable Nesting known;
+  private Nesting walk;
+  private String cursor = "";
+
+  PrefixSurvey(S3Calls calls, BucketKeys keys, int pagesPerStep) {
+    this.calls = calls;
+    this.keys = keys;
+    this.pagesPerStep = pagesPerStep;
+    walk = new Nesting(keys.prefix());
+  }
+
+  /** Empty until the whole prefix has been seen once. */
+  synchronized Optional<Nesting> nesting() throws StoreFailure {
+    if (known == null || rested.elapsed().compareTo(REST) >= 0) {
+      step();
+      rested.reset().start();
+    }
+    return Optional.ofNullable(known);
+  }
+
+  private void step() throws StoreFailure {
+    boolean resumed = !cursor.isEmpty();
+    for (int page = 0; page < pagesPerStep; page++) {
+      cursor = new FolderWalk(calls, keys).page(cursor, walk::add);
+      if (cursor.isEmpty() || walk.isTooMuch()) {
+        known = walk;
+        walk = new Nesting(keys.prefix());
+        cursor = "";
+        if (resumed && known.parents().isEmpty()) {
+          calls.leaveMarker(keys.prefix() + MARKER);
+        }
+        return;
+      }
+    }
+    if (known == null && calls.head(keys.prefix() + MARKER).isPresent()) {
+      known = new Nesting(keys.prefix());
+    }
+  }
+}
