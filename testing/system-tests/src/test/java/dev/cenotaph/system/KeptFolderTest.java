@@ -49,7 +49,13 @@ class KeptFolderTest {
 
   /** From 0.4.0 on, erasures' ids leap ahead at a recovery. */
   private static final Map<String, Long> ID_LEAPS =
-      Map.of("0.4.0.tar.gz", 1_800_584_593_368_775L, "0.5.0.tar.gz", 1_800_645_200_065_775L, "0.6.0.tar.gz", 1_800_700_752_177_775L);
+      Map.of(
+          "0.4.0.tar.gz",
+          1_800_584_593_368_775L,
+          "0.5.0.tar.gz",
+          1_800_645_200_065_775L,
+          "0.6.0.tar.gz",
+          1_800_700_752_177_775L);
 
   @TempDir Path dir;
   private long leap;
