@@ -173,22 +173,23 @@ class StandingTest {
   }
 
   @Test
-  void aStoreThatIsRetiredWithKeptRowsIsUnconfirmedAndNoLongerWaitedFor() {
+  void aStoreThatIsRetiredWithKeptRowsIsUnconfirmedAndItsRowsStayListedWithNoDate() {
     register("books", 1);
     erase(0, 3);
     apply(inspected("books-0", 3, KEEPS, KEEPS));
     apply(inspected("kv-0", 3, Finding.getDefaultInstance(), KEEPS));
     apply(Change.newBuilder().setRetire("books"));
 
-    assertThat(first().getRetainedList()).isEmpty();
+    assertThat(first().getPendingStoresList()).isEmpty();
+    assertThat(first().getRetainedList()).map(kept -> kept.getKept().getUntilMs()).containsOnly(0L);
     assertThat(first().getUnconfirmedStoresList()).containsExactly("books");
     assertThat(first().getStoresOrThrow("books").getRowsKept()).isEqualTo(2);
-    assertThat(first().getFirstCompletedAtMs()).isEqualTo(now);
+    assertThat(first().getFirstCompletedAtMs()).isZero();
     assertThat(first().getNothingFound()).isFalse();
     assertThat(read(view -> view.aftermath(1).get(1).getAccount().getConfirmed())).contains(false);
-    assertThat(erasure(2).getRetainedList()).map(kept -> kept.getStore()).containsExactly("kv");
+    assertThat(erasure(2).getRetainedList()).map(kept -> kept.getStore()).containsExactly("kv", "books");
     assertThat(erasure(3).getUnconfirmedStoresList()).isEmpty();
-    assertThat(read(view -> view.catalog().retainedCount())).contains(1L);
+    assertThat(read(view -> view.catalog().retainedCount())).contains(2L);
   }
 
   @Test

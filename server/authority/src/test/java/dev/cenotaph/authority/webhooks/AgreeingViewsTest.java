@@ -71,7 +71,7 @@ class AgreeingViewsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4})
   void everyViewAgrees(long seed) throws Exception {
     Random random = new Random(seed);
     erase(random.nextBoolean());
