@@ -19,6 +19,8 @@
  * be set or unset.
  *
  * Checked: whenever the authority serves, its history has every command that it acknowledged.
+ * With MOVES, a CHANGING node may lose its copies, and is stopped once its drain has ended. It is
+ * then also checked that the nodes which still call are enough to witness and to vouch.
  *
  * A node gets a mark and shows it in one step. With SLOW its request and the answer can also be on
  * the way for any time, even across a restart, and its very first request can arrive again.
@@ -57,6 +59,7 @@ byte acknowledged, waiting, last_id = 1;
 byte vouched, lag_vouched;
 bool cleared = true, lag_cleared = true, denied, exposed;
 byte restarts, losses;
+byte silent;              /* the nodes that no longer call */
 hidden byte k, held;
 hidden byte enough;
 
@@ -203,11 +206,24 @@ inline judge(i) {
 #define DROP_ANSWER(i) skip
 #endif
 
-#define NODE_STEPS(i) LATE_REQUEST(i) SLOW_STEPS(i) \
+#ifdef SILENT_WITHOUT_COPIES
+#define FALLS_SILENT(i) true
+#elif defined(DRAIN_ENDS_EARLY)
+#define FALLS_SILENT(i) !HAS(live.next, i)
+#else
+#define FALLS_SILENT(i) !KNOWS(live, i)
+#endif
+#ifdef MOVES
+#define MOVE_STEPS(i) :: d_step { HAS(CHANGING, i) && FALLS_SILENT(i) -> silent = silent | BIT(i) }
+#else
+#define MOVE_STEPS(i)
+#endif
+
+#define NODE_STEPS(i) LATE_REQUEST(i) SLOW_STEPS(i) MOVE_STEPS(i) \
   :: d_step { KNOWS(live, i) && !cleared -> hear(i) } \
   :: d_step { KNOWS(live, i) && HANDS_OUT && REMEMBERS(live, i) -> mark[i] = live.newest; hear(i) } \
   :: d_step { KNOWS(live, i) && losses < LOSSES && mark[i] -> losses++; mark[i] = 0; DROP_ANSWER(i) } \
-  :: d_step { HAS(CHANGING, i) && MAY_COMMIT && NODES(live.next ^ BIT(i)) -> \
+  :: d_step { HAS(CHANGING & ~silent, i) && MAY_COMMIT && NODES(live.next ^ BIT(i)) -> \
        commit(); live.next = live.next ^ BIT(i); changed = last_id }
 
 #define LAGGARD_STEPS(i) \
@@ -293,6 +309,9 @@ end:
 #endif
        debut = (enough -> 0 : debut) }
   :: d_step { SERVING && live.archiving -> live.archiving = false; debut = 0 }
+#endif
+#ifdef MOVES
+  :: d_step { vouch(live, ~silent); assert(enough && WITNESS(ELECTORS(live), ~silent)) }
 #endif
   :: d_step { SERVING -> assert((acknowledged & ~live.history) == 0) }
   od

@@ -899,10 +899,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [items, next]
+                required: [items, next, leaving_witnesses]
                 additionalProperties: false
                 properties:
                   items: {type: array, items: {$ref: "#/components/schemas/Node"}}
+                  leaving_witnesses: {type: array, items: {type: string}, description: "Nodes that have left service, and count as witnesses until enough others have witnessed that. Keep them running."}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/authority/members:

@@ -238,7 +238,9 @@ async function reviewFile(fields, chosen, review, confirm = "") {
       area,
       card(
         `Questions about ${file.name}`,
-        muted("If only some rows ask for an erasure, choose them under “Only rows with”."),
+        muted(
+          "If only some rows ask for an erasure, choose them under “Only rows with”, as in Status=approved; Type=erasure.",
+        ),
         remarks(read.flaws),
         row(button("Yes to all", () => reviewFile(fields, chosen, review, read.confirmation))),
       ),

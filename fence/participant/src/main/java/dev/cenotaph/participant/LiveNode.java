@@ -72,12 +72,9 @@ public final class LiveNode implements AutoCloseable {
 
     spoolDisk = new FolderDisk(spoolFolder);
     orders = new OrderMemory(loop, LiveSpool.home(setting.config), spoolDisk, memorySaver);
-    witness =
-        new Witness(
-            new Worker(saver, loop),
-            spoolDisk,
-            link,
-            () -> setting.level.getAsInt() >= Levels.OF_0_6);
+    witness = new Witness(new Worker(saver, loop), spoolDisk, link);
+    witness.speakFor(
+        setting.config.cluster().id(), setting.config.name(), new SecureRandom().nextLong());
   }
 
   /** Starts an incarnation of one of the node's copies, which all name the same fence folder. */
@@ -97,11 +94,6 @@ public final class LiveNode implements AutoCloseable {
             new LiveParticipant.Shared(spool.shipper(), parts, barriers));
     live.keepCurrent(setting.grants);
     return live;
-  }
-
-  /** Has the node's witness speak for a copy that does not run, until the result is run. */
-  public Runnable witnessFor(Identity copy) {
-    return witness.seat(copy, new SecureRandom().nextLong(), () -> Condition.STARTING)::leave;
   }
 
   private synchronized FenceLog viewFences(Path folder) {

@@ -127,7 +127,7 @@ final class Wiring {
   /** With one copy, its calls and files are the same at every feature level. */
   private Witness loneWitness(Environment env) {
     Worker saver = new Worker(env.loops().apply("witness"), loop);
-    return new Witness(saver, env.spoolDisk(), env.link(), () -> true);
+    return new Witness(saver, env.spoolDisk(), env.link());
   }
 
   /** Ships refusals under a copy's name, by way of the node's spool if need be. */

@@ -54,8 +54,7 @@ class SharedFencesTest {
     var memory = new GateMemory(GATES_BYTES);
     var store = new StoreSpec("ledger", StoreKind.KEY_VALUE, COPIES, null);
     var marks = new FolderDisk(folder.resolve("marks"));
-    var witness =
-        new Witness(new Worker(loop, loop), marks, new ScriptedAuthority(original), () -> true);
+    var witness = new Witness(new Worker(loop, loop), marks, new ScriptedAuthority(original));
     var orders = new OrderMemory(loop, new Identity("test", store, 0), marks, loop);
     for (int shard = 0; shard < COPIES; shard++) {
       var link = new ScriptedAuthority(original);

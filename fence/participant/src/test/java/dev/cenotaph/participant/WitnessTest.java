@@ -33,7 +33,6 @@ class WitnessTest {
   private FolderDisk spool;
   private ScriptedAuthority authority;
   private ManualLoop loop = new ManualLoop();
-  private boolean atLevel6 = true;
 
   @BeforeEach
   void prepare() {
@@ -90,17 +89,21 @@ class WitnessTest {
   }
 
   @Test
-  void belowLevel6EachCopyCallsAndTheLastReleaseWouldFindTheMark() {
-    atLevel6 = false;
-    shared(5, 6);
-    assertThat(asked()).hasSize(6).allMatch(call -> call.getOtherCopiesCount() == 0);
+  void aNodeGoesOnWitnessingAfterItsLastCopyHasLeft() {
+    Witness witness = shared();
+    witness.speakFor("test", "ledger-0", 9);
+    Witness.Seat only = witness.seat(copy(5), 5, () -> Condition.SERVING);
+    pass();
+    assertThat(asked()).hasSize(3).noneMatch(Attestation::getNoCopy);
 
+    authority.attestations.clear();
+    only.leave();
+    pass();
     give(WITNESSED);
-    assertThat(spool.list()).anyMatch(name -> name.startsWith("mark-shard-5-"));
 
-    atLevel6 = true;
-    give(WITNESSED);
-    assertThat(asked()).hasSize(3).allMatch(call -> shards(call).equals(List.of(5, 6)));
+    assertThat(asked())
+        .hasSize(3)
+        .allMatch(call -> call.getNoCopy() && call.getMark().equals(WITNESSED));
   }
 
   @Test
@@ -111,7 +114,6 @@ class WitnessTest {
     answer(AttestReply.newBuilder().setOffRoll(true));
     assertThat(witness.counts()).isFalse();
 
-    // A member of 0.5.0 answers so too.
     answer(AttestReply.newBuilder());
     assertThat(witness.counts()).isTrue();
 
@@ -132,7 +134,7 @@ class WitnessTest {
   }
 
   private Witness shared(int... shards) {
-    var witness = new Witness(new Worker(loop, loop), spool, authority, () -> atLevel6);
+    var witness = new Witness(new Worker(loop, loop), spool, authority);
     for (int shard : shards) {
       witness.seat(copy(shard), shard, () -> Condition.SERVING);
     }

@@ -1,10 +1,8 @@
 package dev.cenotaph.store;
 
-import com.google.common.collect.Sets;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.Condition;
-import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.IdleRequest;
@@ -18,7 +16,6 @@ import io.grpc.StatusRuntimeException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,8 +24,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,21 +50,15 @@ final class NodeMoves implements Closeable {
   private final AtomicBoolean prompted = new AtomicBoolean();
 
   // These belong to the loop.
-  private final IntFunction<Runnable> witnessFor;
   private final Set<Integer> marked = new HashSet<>();
   private final Set<Integer> reported = new HashSet<>();
   private final Map<Integer, String> kept = new HashMap<>();
-  private @Nullable Runnable stopWitnessing;
 
   NodeMoves(
       NodeConfig config,
       StoreNode node,
       Supplier<List<ManagedChannel>> authority,
-      BooleanSupplier spoolIsEmpty,
-      Function<Identity, Runnable> witness) {
-    witnessFor =
-        shard ->
-            witness.apply(new Identity(config.cluster().id(), node.spec(), shard, config.name()));
+      BooleanSupplier spoolIsEmpty) {
     this.node = node;
     this.authority = authority;
     this.spoolIsEmpty = spoolIsEmpty;
@@ -87,7 +76,6 @@ final class NodeMoves implements Closeable {
 
   private void tick() {
     loop.schedule(INTERVAL, this::tick);
-    witnessUntilReported();
     if (node.copies().isEmpty()) {
       IdleRequest idle = IdleRequest.newBuilder().setNode(node.name()).build();
       for (ManagedChannel channel : authority.get()) {
@@ -96,21 +84,6 @@ final class NodeMoves implements Closeable {
       }
     }
     prompt();
-  }
-
-  /**
-   * The authority counts a node among its witnesses until it hears that the last copy is deleted.
-   * After a restart it may need this node to vouch before it can hear anything.
-   */
-  private void witnessUntilReported() {
-    Set<Integer> unreported =
-        node.copies().isEmpty() ? Sets.difference(marked, reported) : Set.of();
-    if (stopWitnessing == null && !unreported.isEmpty()) {
-      stopWitnessing = witnessFor.apply(Collections.max(unreported));
-    } else if (stopWitnessing != null && unreported.isEmpty()) {
-      stopWitnessing.run();
-      stopWitnessing = null;
-    }
   }
 
   private void prompt() {

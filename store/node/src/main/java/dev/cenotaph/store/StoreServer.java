@@ -74,8 +74,7 @@ public final class StoreServer {
       var spoolPeers = closer.register(new GrpcSpoolPeers(node.config(), store.peers()));
       store.peers().listen(spool.forwardTo(spoolPeers));
       MapWatch map = closer.register(new MapWatch(node.config(), node.grants().authority(), store));
-      closer.register(
-          new NodeMoves(node.config(), store, map::channels, spool::isEmpty, shared::witnessFor));
+      closer.register(new NodeMoves(node.config(), store, map::channels, spool::isEmpty));
       closer.register(new PrimaryLookout(store, map::channels));
       StoreMeters.bind(store, node.meters());
       closer.register(new TroubleReports(store, newest));

@@ -33,7 +33,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +45,6 @@ class NodeMovesTest {
   private final Queue<PlaceReport> reports = new ConcurrentLinkedQueue<>();
   private volatile PlaceRuling.Kind ruling = PlaceRuling.Kind.DELETE;
   private volatile boolean spoolIsEmpty = true;
-  private final AtomicInteger witnessing = new AtomicInteger();
   private Server authority;
   private ManagedChannel channel;
   private TestNode node;
@@ -141,11 +139,9 @@ class NodeMovesTest {
     TestNode.until(() -> reports.size() > before + 1);
     assertThat(files()).containsExactly("shard-0-left.json");
     assertThat(reports).noneMatch(PlaceReport::hasDeleted);
-    assertThat(witnessing).hasValue(1);
 
     spoolIsEmpty = true;
     awaitDeletionReport();
-    TestNode.until(() -> witnessing.get() == 0);
   }
 
   @Test
@@ -257,18 +253,8 @@ class NodeMovesTest {
   }
 
   private void start() throws IOException {
-    witnessing.set(0);
     node.start(TestNode.NO_TRIMMING);
-    moves =
-        new NodeMoves(
-            node.config(),
-            node.host(),
-            () -> List.of(channel),
-            () -> spoolIsEmpty,
-            copy -> {
-              witnessing.incrementAndGet();
-              return witnessing::decrementAndGet;
-            });
+    moves = new NodeMoves(node.config(), node.host(), () -> List.of(channel), () -> spoolIsEmpty);
   }
 
   private void stop() throws Exception {

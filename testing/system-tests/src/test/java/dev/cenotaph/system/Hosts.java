@@ -124,7 +124,7 @@ final class Hosts implements AutoCloseable {
     }
   }
 
-  /** Says that the cluster is new, which it cannot tell without an archive. */
+  /** Says that the cluster is new, which it cannot tell by itself. */
   void found() throws IOException {
     TestCluster.soon().untilAsserted(() -> run(0, office(), "hold", "confirm", "--yes"));
   }

@@ -9,7 +9,6 @@ import com.google.common.net.HostAndPort;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
-import dev.cenotaph.protocol.config.ClusterIds;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -95,7 +95,7 @@ public final class Deployment {
     KeysFile kept = earlier == null ? null : keptKeys(newKeys);
     before =
         earlier == null
-            ? new ClusterMap(ClusterIds.create(System.currentTimeMillis()), List.of(), List.of())
+            ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
             : LeftOutStores.in(dir).addedTo(edit.apply(earlier.map()));
     placement = TopologyFile.read(topologyFile, file -> file.placement(before));
 

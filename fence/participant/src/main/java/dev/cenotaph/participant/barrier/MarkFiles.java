@@ -2,12 +2,10 @@ package dev.cenotaph.participant.barrier;
 
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.RecordFile;
-import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The newest {@link Mark} that a node has been given, on its disk. Two files take turns, so that
@@ -49,16 +47,9 @@ final class MarkFiles {
     return newest;
   }
 
-  /**
-   * @param oldReleaseReads one of the node's copies, while 0.5.0 may yet be put back, or else null.
-   *     That release vouches only if every copy agrees, so one copy with the mark is enough.
-   */
-  void save(Mark mark, @Nullable Identity oldReleaseReads) {
-    int number = turn;
+  void save(Mark mark) {
     saveOwn(mark);
-    if (oldReleaseReads != null && !oldReleaseReads.atHome()) {
-      write(OF_COPY + oldReleaseReads.shard() + "-" + number, mark);
-    } else if (oldReleaseReads == null && copiesMayHaveFiles) {
+    if (copiesMayHaveFiles) {
       filesOfCopies().forEach(disk::deleteUnsynced);
       copiesMayHaveFiles = false;
     }

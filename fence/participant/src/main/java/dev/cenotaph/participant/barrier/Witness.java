@@ -1,5 +1,7 @@
 package dev.cenotaph.participant.barrier;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
@@ -20,8 +22,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,9 @@ public final class Witness {
   private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
   private static final Duration WHILE_FORGOTTEN = Duration.ofMillis(500);
 
+  /** The authority turns away a node that has no copy and is on no roll, such as a spare. */
+  private static final Duration WHILE_UNWANTED = Duration.ofMillis(500);
+
   /** Copies that open one after another are announced together. */
   private static final Duration GATHER_COPIES = Duration.ofMillis(50);
 
@@ -53,9 +58,6 @@ public final class Witness {
     private final long bootId;
     private final Supplier<Condition> condition;
     private volatile String trouble = "";
-
-    /** The grouping whose calls speak for it. Only for the loop. */
-    private long calledIn = -1;
 
     private Seat(Identity identity, long bootId, Supplier<Condition> condition) {
       this.identity = identity;
@@ -81,7 +83,6 @@ public final class Witness {
 
   private final Loop loop;
   private final AuthorityLink link;
-  private final BooleanSupplier atLevel6;
   private final Worker saver;
   private final MarkFiles files;
   private final NavigableMap<Integer, Seat> seats = new ConcurrentSkipListMap<>();
@@ -95,7 +96,7 @@ public final class Witness {
   private final Map<Integer, Long> challenges = new HashMap<>();
   private long grouping;
   private long membersVersion;
-  private boolean together;
+  private volatile @Nullable Attestation withoutCopies;
   private volatile Mark saved = Mark.getDefaultInstance();
   private volatile boolean forgotten;
   private volatile boolean counts;
@@ -103,12 +104,10 @@ public final class Witness {
 
   /**
    * @param saver its home is the witness's loop, and the link's
-   * @param atLevel6 whether every member takes one call for several copies
    */
-  public Witness(Worker saver, Disk spool, AuthorityLink link, BooleanSupplier atLevel6) {
+  public Witness(Worker saver, Disk spool, AuthorityLink link) {
     this.saver = saver;
     this.link = link;
-    this.atLevel6 = atLevel6;
     loop = saver.home();
     files = new MarkFiles(spool);
     loop.execute(this::load);
@@ -125,6 +124,22 @@ public final class Witness {
     seats.put(copy.shard(), seat);
     regroupSoon();
     return seat;
+  }
+
+  /**
+   * Keeps calling while the node has no copy. The rolls name nodes, so the authority may need this
+   * one's mark before its copies open, and after they have moved away. Any thread may call.
+   */
+  public void speakFor(String clusterId, String node, long bootId) {
+    withoutCopies =
+        Attestation.newBuilder()
+            .setClusterId(clusterId)
+            .setNode(node)
+            .setBootId(bootId)
+            .setCondition("starting")
+            .setNoCopy(true)
+            .build();
+    regroupSoon();
   }
 
   /** The newest mark on its disk. Any thread may call. */
@@ -150,24 +165,16 @@ public final class Witness {
     }
   }
 
-  /** Makes the calls that today's copies, members and level need, in place of any others. */
+  /** Makes the calls that today's copies and members need, in place of any others. */
   private void regroup() {
     regrouping.set(false);
-    boolean nowTogether = atLevel6.getAsBoolean();
-    if (nowTogether || together || membersVersion != link.membersVersion()) {
-      grouping++;
-    }
     membersVersion = link.membersVersion();
-    together = nowTogether;
-    List<Seat> silent = seats.values().stream().filter(seat -> seat.calledIn != grouping).toList();
-    silent.forEach(seat -> seat.calledIn = grouping);
-    List<List<Seat>> groups =
-        together && !silent.isEmpty() ? List.of(silent) : silent.stream().map(List::of).toList();
     // The first call may learn of new members and regroup, which outdates the rest of these.
-    long madeIn = grouping;
-    for (List<Seat> group : groups) {
+    long madeIn = ++grouping;
+    List<Seat> copies = List.copyOf(seats.values());
+    if (!copies.isEmpty() || withoutCopies != null) {
       for (int member = 0; member < link.members(); member++) {
-        new Call(member, group, madeIn).ask();
+        new Call(member, copies, madeIn).ask();
       }
     }
   }
@@ -182,13 +189,9 @@ public final class Witness {
         error -> retry(error, this::load));
   }
 
-  private void save(Mark mark, Identity copy) {
+  private void save(Mark mark) {
     saving = true;
-    Identity oldReleaseReads = atLevel6.getAsBoolean() ? null : copy;
-    saver.run(
-        () -> files.save(mark, oldReleaseReads),
-        () -> hold(mark),
-        error -> retry(error, () -> save(mark, copy)));
+    saver.run(() -> files.save(mark), () -> hold(mark), error -> retry(error, () -> save(mark)));
   }
 
   private void retry(Exception error, Runnable again) {
@@ -205,7 +208,7 @@ public final class Witness {
     waiting.forEach(Call::ask);
   }
 
-  private void judged(Attestation shown, AttestReply reply, Identity copy) {
+  private void judged(Attestation shown, AttestReply reply) {
     loop.checkOnLoop();
     // Only an answer about the saved mark counts, since an older mark may be from another history.
     if (saving || !shown.getMark().equals(saved)) {
@@ -215,15 +218,14 @@ public final class Witness {
     // A member that lags does not take back what another has said.
     counts = counts || !(forgotten || reply.getOffRoll());
     if (reply.getNewest().getNumber() > saved.getNumber()) {
-      save(reply.getNewest(), copy);
+      save(reply.getNewest());
     }
   }
 
-  /** Is kept open to one member at all times, for some copies, until the next regrouping. */
+  /** Is kept open to one member at all times, for all the copies, until the next regrouping. */
   private final class Call {
     private final int member;
     private final List<Seat> copies;
-    private final Seat first;
     private final long madeIn;
     private long calls;
 
@@ -231,17 +233,16 @@ public final class Witness {
       this.madeIn = madeIn;
       this.member = member;
       this.copies = copies;
-      first = copies.get(0);
     }
 
     void ask() {
       long call = ++calls;
-      if (madeIn != grouping || (!together && !first.equals(seats.get(first.identity.shard())))) {
+      if (madeIn != grouping) {
         return;
       }
       // The link may have no other caller that would tell it of a new member list.
       link.follow(MemberList.getDefaultInstance());
-      if (membersVersion != link.membersVersion() || together != atLevel6.getAsBoolean()) {
+      if (membersVersion != link.membersVersion()) {
         regroup();
         return;
       }
@@ -257,12 +258,20 @@ public final class Witness {
                 if (error == null) {
                   loop.execute(() -> answered(call, request, reply));
                 } else {
-                  loop.schedule(AFTER_FAILURE, () -> replace(call));
+                  loop.schedule(
+                      copies.isEmpty() ? WHILE_UNWANTED : AFTER_FAILURE, () -> replace(call));
                 }
               });
     }
 
     private Attestation attestation() {
+      Attestation.Builder request =
+          copies.isEmpty() ? requireNonNull(withoutCopies).toBuilder() : ofCopies();
+      return request.setMark(saved).setChallenge(challenges.getOrDefault(member, 0L)).build();
+    }
+
+    private Attestation.Builder ofCopies() {
+      Seat first = copies.get(0);
       Attestation.Builder request =
           Attestation.newBuilder()
               .setClusterId(first.identity.clusterId())
@@ -270,9 +279,7 @@ public final class Witness {
               .setShard(first.identity.shard())
               .setBootId(first.bootId)
               .setCondition(first.condition())
-              .setTrouble(first.trouble)
-              .setMark(saved)
-              .setChallenge(challenges.getOrDefault(member, 0L));
+              .setTrouble(first.trouble);
       for (Seat other : copies.subList(1, copies.size())) {
         request
             .addOtherCopiesBuilder()
@@ -281,12 +288,12 @@ public final class Witness {
             .setCondition(other.condition())
             .setTrouble(other.trouble);
       }
-      return request.build();
+      return request;
     }
 
     private void answered(long call, Attestation request, AttestReply reply) {
       challenges.put(member, reply.getChallenge());
-      judged(request, reply, first.identity);
+      judged(request, reply);
       if (reply.getForgotten()) {
         loop.schedule(WHILE_FORGOTTEN, () -> replace(call));
       } else {

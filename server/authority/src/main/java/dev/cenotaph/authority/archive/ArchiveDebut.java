@@ -25,7 +25,9 @@ public final class ArchiveDebut {
   private @Nullable CompletableFuture<?> attempt;
   private boolean over;
 
-  /** Every start makes one, with no archive too. A disk with no record has had no other setting. */
+  /**
+   * Every start makes one, with no archive too. An empty disk may stand for one with any setting.
+   */
   public ArchiveDebut(
       Path data, @Nullable ArchiveSettings archive, Supplier<CompletableFuture<?>> witnessNewMark)
       throws IOException {
@@ -33,9 +35,8 @@ public final class ArchiveDebut {
     this.witnessNewMark = witnessNewMark;
     setting = archive == null ? "" : archive.folder();
     Path record = data.resolve(RECORD);
-    boolean recorded = Files.exists(record);
-    over = recorded && setting.equals(new String(Files.readAllBytes(record), UTF_8));
-    if (!over && (!recorded || archive == null)) {
+    over = Files.exists(record) && setting.equals(new String(Files.readAllBytes(record), UTF_8));
+    if (!over && archive == null) {
       end();
     }
   }

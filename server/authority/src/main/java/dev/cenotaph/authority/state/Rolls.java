@@ -50,6 +50,10 @@ public record Rolls(Set<String> electors, Set<String> next, Set<String> present)
     return Stream.of(electors, next).filter(roll -> !roll.isEmpty()).distinct().toList();
   }
 
+  public boolean names(String node) {
+    return electors.contains(node) || next.contains(node) || present.contains(node);
+  }
+
   /** Those on a roll that have left service. */
   public Set<String> departed() {
     return Sets.difference(Sets.union(electors, next), present);

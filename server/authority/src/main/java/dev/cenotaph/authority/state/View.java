@@ -413,14 +413,6 @@ public final class View {
         .toList();
   }
 
-  /** A node's copies that have ever started, even if it is written off or its store retired. */
-  public List<CopyId> everStartedOn(String node) {
-    return completion.registry().membersOn(node).stream()
-        .filter(member -> completion.nodes().get(member.number()).incarnation() > 0)
-        .map(Member::id)
-        .toList();
-  }
-
   /** The release on which each of the {@link #startedNodes} last started, by name. */
   public SortedMap<String, NodeRelease> releases() {
     return LevelLedger.releases(controls.saved().getLevel(), completion.registry(), startedNodes());

@@ -13,7 +13,6 @@ import dev.cenotaph.authority.state.v1.Electors;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.NodeSpec;
-import dev.cenotaph.protocol.levels.Levels;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
@@ -78,7 +77,7 @@ final class Electorate {
     Rolls rolls = Rolls.of(view, secondAgents);
     String agent = NodeSpec.standbyName(node);
     // The first electors leave out an agent that has no mark.
-    boolean unsettled = rolls.electors().isEmpty() && view.controls().level() >= Levels.OF_0_6;
+    boolean unsettled = rolls.electors().isEmpty();
     return rolls.each().stream()
         .filter(roll -> Quorums.needsSecondAgent(roll, node))
         .anyMatch(roll -> unsettled || !roll.contains(agent));
@@ -104,14 +103,7 @@ final class Electorate {
       logged = rolls.electors();
       LOG.info("The witnesses are {}", new TreeSet<>(logged));
     }
-    if (view.controls().level() < Levels.OF_0_6) {
-      // Such a list cannot name the next roll, so the present nodes stand for it.
-      if (!rolls.electors().equals(rolls.present())
-          && isWitnessed(view, rolls)
-          && haveMarks(Sets.difference(view.startedNodes(), rolls.electors()))) {
-        commit(Electors.newBuilder().addAllNodes(new TreeSet<>(view.startedNodes())), access);
-      }
-    } else if (rolls.electors().isEmpty()) {
+    if (rolls.electors().isEmpty()) {
       // After a recovery, a node with no mark is taken to have lost it.
       if (!rolls.present().isEmpty() && (!isNew(view) || haveMarks(view.startedNodes()))) {
         Set<String> first = Sets.union(view.startedNodes(), wanted(view, rolls));

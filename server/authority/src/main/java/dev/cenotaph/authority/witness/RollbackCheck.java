@@ -15,20 +15,16 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
-import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -76,7 +72,6 @@ public final class RollbackCheck {
   private static final int OVERHEAD_BYTES = 1024;
 
   private final Loop loop;
-  private final ClusterMap cluster;
   private final Founding founding;
   private final Replica replica;
   private final MemberLinks links;
@@ -85,20 +80,19 @@ public final class RollbackCheck {
   private final Budget waiting =
       new Budget(MAX_WAITING_BYTES, () -> UnavailableException.tooMany("calls"));
 
-  /** The copies that have shown a mark of this history since this process started. */
-  private final Set<CopyId> agreeing = new HashSet<>();
+  /**
+   * The nodes and second agents that have shown a mark of this history since this process began.
+   */
+  private final Set<String> agreeing = new HashSet<>();
 
-  /** The copies that have called since then with no mark. Any thread may read. */
-  private final Set<CopyId> blank = ConcurrentHashMap.newKeySet();
+  /** The nodes that have called since then with no mark. */
+  private final Set<String> blank = new HashSet<>();
 
-  /** The copies whose last mark this history lacks. */
-  private final Set<CopyId> contradicting = new HashSet<>();
+  /** The nodes whose last mark this history lacks. */
+  private final Set<String> contradicting = new HashSet<>();
 
   /** The second agents in this node's configuration. */
   final Set<String> secondAgents;
-
-  /** The second agents that have shown a mark of this history since this process started. */
-  private final Set<String> agreeingAgents = new HashSet<>();
 
   private final Set<String> askedMembers = new HashSet<>();
   private final Set<String> clearedMembers = new HashSet<>();
@@ -116,7 +110,6 @@ public final class RollbackCheck {
       CompletableFuture<Mark> archived) {
     this.archived = archived;
     this.loop = loop;
-    this.cluster = cluster;
     this.founding = founding;
     this.replica = replica;
     this.links = links;
@@ -183,12 +176,7 @@ public final class RollbackCheck {
   }
 
   private Optional<String> objectionToFounding(View view) {
-    return view.startedNodes().isEmpty()
-        ? founding.objection(
-            cluster,
-            loop.epochMillis(),
-            blank.stream().map(CopyId::node).collect(toUnmodifiableSet()))
-        : Optional.empty();
+    return view.startedNodes().isEmpty() ? founding.objection() : Optional.empty();
   }
 
   /** Proposes a change at once, or once it is safe to. Any thread may call. */
@@ -220,26 +208,26 @@ public final class RollbackCheck {
                                 UnavailableException.loadingSnapshot())));
   }
 
-  /** The copy's mark is in this history, and it said so after this process started. */
-  void heard(CopyId copy, Mark mark) {
-    contradicting.remove(copy);
-    if (!cleared && (mark.getNumber() == 0 ? blank : agreeing).add(copy)) {
+  /** The node's mark is in this history, and it said so after this process started. */
+  void heard(String node, Mark mark) {
+    contradicting.remove(node);
+    if (!cleared && (mark.getNumber() == 0 ? blank : agreeing).add(node)) {
       countSoon.run();
     }
   }
 
   /** The same for a second agent, which has a mark of its own. */
   void heardSecondAgent(String name, Mark mark) {
-    if (mark.getNumber() > 0 && agreeingAgents.add(name)) {
+    if (mark.getNumber() > 0 && agreeing.add(name)) {
       countSoon.run();
     }
   }
 
-  /** This history lacks the copy's mark. Returns whether that is news. */
-  boolean contradicted(CopyId copy) {
-    agreeing.remove(copy);
-    blank.remove(copy);
-    return contradicting.add(copy);
+  /** This history lacks the node's mark. Returns whether that is news. */
+  boolean contradicted(String node) {
+    agreeing.remove(node);
+    blank.remove(node);
+    return contradicting.add(node);
   }
 
   private Outcome confirmed(Outcome outcome) {
@@ -285,20 +273,12 @@ public final class RollbackCheck {
           && contradicting.isEmpty()
           && (anyCalled || view.storesInService().isEmpty());
     }
-    Rolls rolls = rolls(view);
-    List<CopyId> copies = new ArrayList<>(view.startedCopies());
-    rolls.departed().forEach(node -> copies.addAll(view.everStartedOn(node)));
-    Set<String> vouching = new HashSet<>(agreeingAgents);
-    copies.forEach(copy -> vouching.add(copy.node()));
-    boolean isNew = Electorate.isNew(view);
-    for (CopyId copy : copies) {
-      // In 0.5.0 each copy keeps its own mark, and any one may have made its node a witness. One
-      // with no mark has lost it, and with it whatever it witnessed.
-      if (!agreeing.contains(copy) && !(isNew && blank.contains(copy))) {
-        vouching.remove(copy.node());
-      }
+    Set<String> vouching = new HashSet<>(agreeing);
+    // Once there are electors, a node with no mark has lost it, and with it whatever it witnessed.
+    if (Electorate.isNew(view)) {
+      vouching.addAll(blank);
     }
-    return Quorums.vouch(rolls, vouching);
+    return Quorums.vouch(rolls(view), vouching);
   }
 
   private boolean enoughAreCleared() {

@@ -74,9 +74,7 @@ public final class Witnesses {
     long holds;
     long silentAt;
 
-    /**
-     * By the caller's boot id, since a standby, and each copy below level 6, has a call of its own.
-     */
+    /** By the caller's boot id, since a standby has a call of its own. */
     final Map<Long, Call> open = new TreeMap<>();
 
     Node(long silentAt) {
@@ -299,43 +297,47 @@ public final class Witnesses {
     return copies;
   }
 
-  /** A node that is retired while it runs can witness that itself. */
-  private boolean isInService(Attestation request, View view) {
+  private static boolean isOfRegisteredCopy(Attestation request, View view) {
     CopyId copy = CopyId.of(request);
     Incarnation from = Incarnation.newBuilder().setNode(copy.node()).setShard(copy.shard()).build();
-    return request.getClusterId().equals(clusterId)
-        && (view.standing(from) != Standing.UNREGISTERED
-            || check.rolls(view).departed().contains(copy.node()));
+    return !request.getNoCopy() && view.standing(from) != Standing.UNREGISTERED;
   }
 
-  /** They differ only in what each says of its own copy. */
+  /**
+   * They differ only in what each says of its own copy. A node is heard for as long as a roll names
+   * it, so one that is drained or retired while it runs can witness that itself.
+   */
   private CompletableFuture<AttestReply> judge(List<Attestation> calling) {
     Access ready = access;
     View view = replica.read(now -> now).orElse(null);
     if (ready == null || view == null) {
       throw new UnavailableException("This authority node is not ready");
     }
-    List<Attestation> copies = calling.stream().filter(copy -> isInService(copy, view)).toList();
-    if (copies.isEmpty()) {
-      throw new ConflictException(calling.get(0).getNode() + " is not in service in this cluster");
+    Attestation request = calling.get(0);
+    List<Attestation> copies =
+        calling.stream().filter(one -> isOfRegisteredCopy(one, view)).toList();
+    if (!request.getClusterId().equals(clusterId)
+        || (copies.isEmpty() && !check.rolls(view).names(request.getNode()))) {
+      throw new ConflictException(request.getNode() + " is not in service in this cluster");
     }
     copies.forEach(presence::attested);
     if (view.controls().holds().rollback().isPresent()) {
       // Every node is told, since one with no newer mark cannot know, and may be waiting to start.
       return CompletableFuture.completedFuture(oldDisks());
     }
-    Mark mark = copies.get(0).getMark();
+    Mark mark = request.getMark();
     if (mark.getNumber() == 0) {
-      return isCurrent(ready).thenComposeAsync(current -> remembered(copies, current, ready), loop);
+      return isCurrent(ready)
+          .thenComposeAsync(current -> remembered(request, current, ready), loop);
     }
     if (replica.read(now -> now.controls().remembers(mark)).orElse(false)) {
-      return remembered(copies, true, ready);
+      return remembered(request, true, ready);
     }
     // The node may only be ahead of this member.
     return ready
         .readUnchecked(latest -> latest.controls().remembers(mark))
         .thenComposeAsync(
-            known -> known ? remembered(copies, true, ready) : forgotten(copies, ready), loop);
+            known -> known ? remembered(request, true, ready) : forgotten(request, ready), loop);
   }
 
   /**
@@ -349,8 +351,7 @@ public final class Witnesses {
   }
 
   private CompletableFuture<AttestReply> remembered(
-      List<Attestation> copies, boolean mayGive, Access ready) {
-    Attestation request = copies.get(0);
+      Attestation request, boolean mayGive, Access ready) {
     Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node(contactDueAt));
     Call call = new Call(request, mayGive, new CompletableFuture<>());
     node.open.values().removeIf(old -> old.reply.isDone());
@@ -366,7 +367,7 @@ public final class Witnesses {
       node.silentAt = loop.nanos() + SILENCE.toNanos();
     }
     if (request.getChallenge() == challenge) {
-      copies.forEach(copy -> check.heard(CopyId.of(copy), counted));
+      check.heard(request.getNode(), counted);
       loop.schedule(POLL, () -> answer(call));
     } else {
       answer(call);
@@ -385,14 +386,10 @@ public final class Witnesses {
     }
   }
 
-  private CompletableFuture<AttestReply> forgotten(List<Attestation> copies, Access ready) {
-    Attestation request = copies.get(0);
+  private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
     nodes.remove(request.getNode());
     AttestReply reply = oldDisks();
-    boolean news = false;
-    for (Attestation copy : copies) {
-      news |= check.contradicted(CopyId.of(copy));
-    }
+    boolean news = check.contradicted(request.getNode());
     if (!replica.read(view -> view.controls().sealKey().issued(request.getMark())).orElse(false)) {
       if (news) {
         LOG.error(
@@ -405,9 +402,10 @@ public final class Witnesses {
         "{} has seen changes that the authority lacks, so its disks are old. It serves nothing until \"cenotaph recover\" has run",
         request.getNode());
     Control.Builder alarm = Control.newBuilder().setForgotten(request);
-    // Feature level 4 would refuse the alarm with these.
+    // A cluster at an earlier feature level would refuse the alarm with these.
     alarm
         .getForgottenBuilder()
+        .clearNoCopy()
         .getMarkBuilder()
         .clearSigningKeys()
         .clearKeysSeal()

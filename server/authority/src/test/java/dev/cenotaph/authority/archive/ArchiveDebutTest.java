@@ -15,8 +15,12 @@ class ArchiveDebutTest {
   private CompletableFuture<Void> witnessed = new CompletableFuture<>();
 
   @Test
-  void anArchiveCountsAtOnceOnlyIfTheDiskHasHadNoOtherSetting() throws IOException {
-    assertThat(start("/one").isOver()).isTrue();
+  void anArchiveCountsAtOnceOnlyIfTheDiskSaysThatItHasCounted() throws IOException {
+    ArchiveDebut onAnEmptyDisk = start("/one");
+    assertThat(onAnEmptyDisk.isOver()).isFalse();
+    witnessed.complete(null);
+    assertThat(onAnEmptyDisk.isOver()).isTrue();
+
     assertThat(start("/one").isOver()).isTrue();
     assertThat(start("/two").isOver()).isFalse();
     start(null);

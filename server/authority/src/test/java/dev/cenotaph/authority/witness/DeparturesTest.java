@@ -74,6 +74,22 @@ class DeparturesTest extends AuthorityFixture {
     assertThat(node(0).notServing()).isEmpty();
   }
 
+  /** A node that has deleted a copy cannot report that until the authority serves. */
+  @Test
+  void aNodeVouchesWhateverCopiesItRuns() {
+    cluster.members.forEach(member -> member.start(MAP));
+    authority = node(0).operations();
+    run(UP, 2);
+    assertThat(node(0).notServing()).isPresent();
+
+    Mark mark = authority.controls().peek(view -> view.controls().saved().getMark()).orElseThrow();
+    cluster.vouch(
+        Attestation.newBuilder().setNode("pair-1").setShard(7).setNoCopy(true).setMark(mark));
+    run(UP, 1);
+
+    assertThat(node(0).notServing()).isEmpty();
+  }
+
   @Test
   void orAnOperatorHasAnsweredForIt() {
     settled(authority.retire("search", "olga"));

@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.simulation.authority.SimLink;
@@ -10,7 +9,7 @@ import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
 
-/** A node that has deleted its last copy. It still witnesses, until it has reported that. */
+/** A node that has deleted its last copy. It still witnesses. */
 public final class EmptiedNode extends Host {
   private final StoreHost before;
   private SimDisk spool;
@@ -25,8 +24,9 @@ public final class EmptiedNode extends Host {
   protected void boot(SimProcess fresh) {
     SimLoop loop = fresh.loop("network");
     var link = new SimLink(world.network(), loop, before.authorities());
-    new Witness(new Worker(loop, loop), spool, link, () -> true)
-        .seat(before.identity(), world.random().nextLong(), () -> Condition.STARTING);
+    new Witness(new Worker(loop, loop), spool, link)
+        .speakFor(
+            before.identity().clusterId(), before.identity().node(), world.random().nextLong());
   }
 
   @Override

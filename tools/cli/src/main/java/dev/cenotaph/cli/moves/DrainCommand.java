@@ -50,6 +50,12 @@ public final class DrainCommand extends MovingCommand {
       return;
     }
     awaitMoves(api, StoreSpec.storeOfNode(node));
+    awaitNone(
+        api,
+        "/v1/nodes",
+        "leaving_witnesses",
+        name -> name.asText().equals(node),
+        name -> node + " must run until half of the store nodes have witnessed that it has left.");
     if (stateOf(api, node).isPresent()) {
       throw new Failure(
           Failure.Kind.REFUSED,

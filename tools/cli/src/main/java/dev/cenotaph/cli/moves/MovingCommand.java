@@ -76,11 +76,21 @@ abstract class MovingCommand extends ClusterCommand {
   final void awaitNone(
       HttpApi api, String list, Predicate<JsonNode> awaited, Function<JsonNode, String> line)
       throws IOException, InterruptedException {
+    awaitNone(api, list, "items", awaited, line);
+  }
+
+  final void awaitNone(
+      HttpApi api,
+      String list,
+      String field,
+      Predicate<JsonNode> awaited,
+      Function<JsonNode, String> line)
+      throws IOException, InterruptedException {
     Set<String> shown = new HashSet<>();
     while (true) {
       try {
         List<String> left =
-            api.get(list).path("items").valueStream().filter(awaited).map(line).toList();
+            api.get(list).path(field).valueStream().filter(awaited).map(line).toList();
         if (left.isEmpty()) {
           return;
         }
