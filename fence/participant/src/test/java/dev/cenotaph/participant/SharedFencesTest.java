@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.barrier.FetchTurn;

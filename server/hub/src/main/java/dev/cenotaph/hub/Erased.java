@@ -1,14 +1,14 @@
 package dev.cenotaph.hub;
 
-import java.util.function.LongPredicate;
-import dev.cenotaph.hub.connector.Fences;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.hub.connector.Fences;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Where a subject that has been erased stands, as far as a store may act on it.
@@ -48,8 +48,8 @@ record Erased(String subject, long tombstone, long position, long reopenedAt) {
   }
 
   /**
-   * What the subject's rows of a generation, or under a guard, are. Those in doubt stay, and keep the
-   * erasure partial until an operator has answered.
+   * What the subject's rows of a generation, or under a guard, are. Those in doubt stay, and keep
+   * the erasure partial until an operator has answered.
    */
   Fences.Fate fateOf(long generation, Hosting store, LongPredicate calledOld) {
     if (generation > tombstone) {

@@ -70,7 +70,12 @@ final class StoreReads {
     SubjectPreview.Builder preview =
         SubjectPreview.newBuilder().addAllStoredAs(ServiceInspector.live(found, fences));
     for (ReadableStore.Kept kept : found.kept()) {
-      preview.addTablesBuilder().setTable(kept.table()).setKept(kept.rows()).setWhyKept(kept.why()).setKeptUntilMs(kept.untilMs());
+      preview
+          .addTablesBuilder()
+          .setTable(kept.table())
+          .setKept(kept.rows())
+          .setWhyKept(kept.why())
+          .setKeptUntilMs(kept.untilMs());
     }
     return CountReply.newBuilder().setRows(found.withKept()).setPreview(preview).build();
   }

@@ -1,6 +1,5 @@
 package dev.cenotaph.hub;
 
-import dev.cenotaph.hub.connector.Fences;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +10,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.Fences;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;

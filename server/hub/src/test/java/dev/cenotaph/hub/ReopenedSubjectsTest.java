@@ -1,6 +1,5 @@
 package dev.cenotaph.hub;
 
-import dev.cenotaph.hub.connector.ReadableStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
@@ -92,7 +92,8 @@ class ReopenedSubjectsTest {
   @Test
   void aPreviewGivesTheDateOfKeptRows() {
     store.kept.put("cy", List.of(new ReadableStore.Kept("ledger", 2, "Tax law", 5, 9)));
-    assertThat(reads().preview("cy").join().getPreview().getTables(0).getKeptUntilMs()).isEqualTo(9);
+    assertThat(reads().preview("cy").join().getPreview().getTables(0).getKeptUntilMs())
+        .isEqualTo(9);
   }
 
   @Test

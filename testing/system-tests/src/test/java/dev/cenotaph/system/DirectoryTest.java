@@ -180,7 +180,8 @@ class DirectoryTest extends WeakerServicesFixture {
   @Test
   void aHoldThatIsTooLateForAVendorSaysSo() throws IOException {
     addDirectory("household", "flat@example.com", "leaver", "stayer");
-    ServiceServer.Routes atWork = attested(target -> Map.of("status", "waiting", "retry_after_s", 600));
+    ServiceServer.Routes atWork =
+        attested(target -> Map.of("status", "waiting", "retry_after_s", 600));
     stage.offer("parcels", atWork, "--level", "attested", "--needs", "email");
     await(cluster.erase("leaver"), "/stores/parcels/waiting", "true");
 

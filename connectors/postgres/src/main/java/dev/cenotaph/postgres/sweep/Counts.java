@@ -1,11 +1,11 @@
 package dev.cenotaph.postgres.sweep;
 
-import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.model.Blanks;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Retained;

@@ -1,16 +1,16 @@
 package dev.cenotaph.postgres.sweep;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.cenotaph.protocol.v1.Fence;
-import java.util.List;
-import java.time.Instant;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Retained;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,7 +96,9 @@ class KeptLedgerTest extends AttachedBank {
 
     heedHolds("1", true);
     assertThat(sweep("1", 9)).isZero();
-    assertThat(inspect("1").getRetainedList()).extracting(Retained::getTable).containsExactly("public.users");
+    assertThat(inspect("1").getRetainedList())
+        .extracting(Retained::getTable)
+        .containsExactly("public.users");
 
     heedHolds("1", false);
     assertThat(sweep("1", 9)).isOne();

@@ -69,7 +69,6 @@ public final class Barrier {
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
 
-
   /** The longest log of a member that has answered this copy, and so sent it the orders too. */
   private long ordersThrough;
 

@@ -1,21 +1,21 @@
 package dev.cenotaph.participant.maintenance;
 
-import dev.cenotaph.protocol.v1.Retained;
-import dev.cenotaph.protocol.v1.Finding;
-import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Inspector;
-import java.util.OptionalLong;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Sweep;
 import dev.cenotaph.protocol.v1.Find;
+import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.RecheckOrder;
 import dev.cenotaph.protocol.v1.RecheckResult;
+import dev.cenotaph.protocol.v1.Retained;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Has the verifier count an erasure's rows again when an operator asks. Gate loop only. */
 final class Rechecks {

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.fences;
 
-import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.authority.hosting.Testimonies;
 import dev.cenotaph.authority.progress.Completion;
 import dev.cenotaph.authority.progress.Completion.Duty;
@@ -22,6 +21,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.StoreProgress;
@@ -89,7 +89,8 @@ public final class Catalog {
         .filter(
             store ->
                 erasures.stream()
-                    .anyMatch(erasure -> calls.callUnderWay(store.present().get(0).number(), erasure)))
+                    .anyMatch(
+                        erasure -> calls.callUnderWay(store.present().get(0).number(), erasure)))
         .map(store -> store.store().getStore())
         .toList();
   }

@@ -8,7 +8,9 @@ import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.ErasureOrBuilder;
 
-/** How a request stands. Status, lists, reports, certificates and webhooks all take it from here. */
+/**
+ * How a request stands. Status, lists, reports, certificates and webhooks all take it from here.
+ */
 public enum ErasureState {
   PARTIAL,
   SETTLED,

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.hosting;
 
-import dev.cenotaph.authority.state.ControlRecords.Index;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -9,6 +8,7 @@ import dev.cenotaph.authority.progress.NodeState;
 import dev.cenotaph.authority.progress.ProgressTable;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.ControlLedger;
+import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
@@ -59,9 +59,7 @@ public record HostedCalls(
       calls.getAsksToDeleteList().stream()
           .filter(at -> !reopened.letDelete(copy, at))
           .forEach(spared::add);
-      calls.getAsksToExpireList().stream()
-          .filter(at -> mustKeep(at, atMs))
-          .forEach(spared::add);
+      calls.getAsksToExpireList().stream().filter(at -> mustKeep(at, atMs)).forEach(spared::add);
       calls.getNotCheckedList().stream()
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at, calls))
           .forEach(spared::add);

@@ -1,8 +1,8 @@
 package dev.cenotaph.authority.hosting;
 
-import dev.cenotaph.authority.progress.Shortfalls;
 import dev.cenotaph.authority.progress.NodeLedger;
 import dev.cenotaph.authority.progress.NodeState;
+import dev.cenotaph.authority.progress.Shortfalls;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.HostingOrder;

@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.progress;
 
-import dev.cenotaph.authority.progress.ResponsibleCopies.Gap;
 import com.google.common.base.Suppliers;
+import dev.cenotaph.authority.progress.ResponsibleCopies.Gap;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.SweepTotals;
@@ -187,7 +187,8 @@ public final class Completion {
       return false;
     }
     long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
-    return afterGaps(asked, Completion::withdrawals, endedAtMs) <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
+    return afterGaps(asked, Completion::withdrawals, endedAtMs)
+        <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
   }
 
   private List<Stamp> findUndoings() {

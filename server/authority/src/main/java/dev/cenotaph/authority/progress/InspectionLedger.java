@@ -1,11 +1,5 @@
 package dev.cenotaph.authority.progress;
 
-import dev.cenotaph.protocol.v1.StoreFault;
-import dev.cenotaph.protocol.v1.Find;
-import dev.cenotaph.protocol.v1.Account;
-import dev.cenotaph.protocol.v1.RecheckResult;
-import java.util.stream.LongStream;
-import java.util.function.IntSupplier;
 import dev.cenotaph.authority.state.ControlLedger;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
@@ -23,21 +17,26 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.v1.Account;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.FaultReport;
+import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Inspected;
 import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.OtherSubject;
+import dev.cenotaph.protocol.v1.RecheckResult;
 import dev.cenotaph.protocol.v1.Remainder;
 import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Withdrawal;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Applies what stores say beyond a count: kept rows, coverage, other spellings and faults, and the
@@ -61,7 +60,11 @@ public final class InspectionLedger {
   private final IntSupplier level;
 
   public InspectionLedger(
-      ProgressTable progress, FenceLog log, DirectiveLedger orders, ControlLedger controls, CustodyLedger custody) {
+      ProgressTable progress,
+      FenceLog log,
+      DirectiveLedger orders,
+      ControlLedger controls,
+      CustodyLedger custody) {
     this.custody = custody;
     this.progress = progress;
     this.log = log;
@@ -259,7 +262,9 @@ public final class InspectionLedger {
     return node.keeping(next);
   }
 
-  /** More kept rows than a standing confirmation lists are a lapse, unless a restore brought them. */
+  /**
+   * More kept rows than a standing confirmation lists are a lapse, unless a restore brought them.
+   */
   private void noteMoreKeptRows(
       Member member, NodeState before, Remainder left, long atMs, NodeCustody.Builder next) {
     long position = left.getPosition();

@@ -169,7 +169,8 @@ public final class NodeLedger {
       node = verify(member, verified, verification, receipt.getSequence());
       for (Observation seen : receipt.getObservationsList()) {
         node =
-            inspections.observed(member, before, custody.observed(member, shard, node, seen, atMs), seen);
+            inspections.observed(
+                member, before, custody.observed(member, shard, node, seen, atMs), seen);
       }
       if (!receipt.getHistory().isEmpty()) {
         node = node.keeping(node.kept().record().toBuilder().setHistory(receipt.getHistory()));

@@ -1,13 +1,12 @@
 package dev.cenotaph.authority.progress;
 
-import dev.cenotaph.protocol.v1.RetainedRows;
 import dev.cenotaph.authority.progress.Completion.Duty;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.NodeCustody;
-import dev.cenotaph.protocol.v1.Retained;
+import dev.cenotaph.protocol.v1.RetainedRows;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import dev.cenotaph.protocol.v1.Testimony;
@@ -37,7 +36,9 @@ public record Remainders(Completion completion) {
 
   /** For a subject who is under a hold, which saves only the rows that have a date. */
   public static void markHeld(Erasure.Builder erasure) {
-    erasure.getRetainedBuilderList().forEach(rows -> rows.setHeld(rows.getKept().getUntilMs() != 0));
+    erasure
+        .getRetainedBuilderList()
+        .forEach(rows -> rows.setHeld(rows.getKept().getUntilMs() != 0));
   }
 
   /** A store that keeps rows has not verified zero. */

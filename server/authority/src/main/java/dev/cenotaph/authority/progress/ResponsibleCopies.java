@@ -1,10 +1,10 @@
 package dev.cenotaph.authority.progress;
 
-import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.stores.Registry.Member;
 import dev.cenotaph.authority.stores.StoreCopies;
 import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Withdrawal;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,12 +1,11 @@
 package dev.cenotaph.authority.proof;
 
-import dev.cenotaph.protocol.v1.RetainedRows;
-import dev.cenotaph.authority.progress.Remainders;
-import dev.cenotaph.authority.fences.ErasureState;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Act;
+import dev.cenotaph.authority.fences.ErasureState;
+import dev.cenotaph.authority.progress.Remainders;
 import dev.cenotaph.authority.progress.api.RetainedView;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.v1.SavedControls;
@@ -16,6 +15,7 @@ import dev.cenotaph.authority.stores.api.WrittenOffView;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.RetainedRows;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import java.util.ArrayList;
 import java.util.List;

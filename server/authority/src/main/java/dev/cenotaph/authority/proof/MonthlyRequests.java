@@ -1,9 +1,8 @@
 package dev.cenotaph.authority.proof;
 
-import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
-import dev.cenotaph.authority.fences.api.ErasureView;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.service.Controls;
@@ -15,7 +14,6 @@ import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -50,7 +50,10 @@ public final class DueDates {
             Requester.newBuilder()
                 .setFirst(position)
                 .setLast(position)
-                .setIntent(first.toBuilder().setDueAtMs(change.getDueAtMs()).setMissedDueAtMs(missed(RequestTerms.deadlineMs(first), intent)))
+                .setIntent(
+                    first.toBuilder()
+                        .setDueAtMs(change.getDueAtMs())
+                        .setMissedDueAtMs(missed(RequestTerms.deadlineMs(first), intent)))
                 .build());
     Event.Builder event =
         Events.of("due_date_changed", intent)

@@ -134,9 +134,7 @@ final class RequestLedger {
             intentOf(request, atMs).setRequest(request.getNumber()).build());
   }
 
-  /**
-   * The erasure is found under this request's ticket too, and takes the earlier of their dates.
-   */
+  /** The erasure is found under this request's ticket too, and takes the earlier of their dates. */
   void join(HeldRequest request, long position) {
     started(request, position);
     Intent first = host.intents().apply(position);

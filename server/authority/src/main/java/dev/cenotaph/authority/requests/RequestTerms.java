@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.requests;
 
-import dev.cenotaph.authority.state.v1.HeldRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.fences.Act;
+import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
 import java.time.Duration;
 import java.time.Instant;

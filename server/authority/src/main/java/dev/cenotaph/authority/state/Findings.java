@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.state;
 
-import dev.cenotaph.authority.progress.Shortfalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.authority.placement.CopyRaise;
+import dev.cenotaph.authority.progress.Shortfalls;
 import dev.cenotaph.authority.state.v1.Finding;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -81,9 +81,7 @@ record Findings(Ledgers all, RegistryLedger stores) {
     stores.put(store.toBuilder().setHosting(hosting).build());
     String before = store.getHosting().getLevel();
     if (!hosting.getLevel().equals(before)) {
-      all.nodes()
-          .startOver(
-              copyOf(store), Shortfalls.RAISED + before, intent.getAtMs());
+      all.nodes().startOver(copyOf(store), Shortfalls.RAISED + before, intent.getAtMs());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.state;
 
-import dev.cenotaph.protocol.StoreLevel;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.primitives.Longs;
@@ -25,6 +24,7 @@ import dev.cenotaph.authority.upgrade.LevelLedger;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Erasure;

@@ -1,11 +1,11 @@
 package dev.cenotaph.authority.webhooks;
 
-import dev.cenotaph.authority.fences.ErasureState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.Catalog.Entry;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.progress.api.RetainedView;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.View;
@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -150,7 +149,10 @@ final class Outbox {
     Positions waiting = told.intersect(unsettled).minus(Positions.range(1, turn));
     Positions open = waiting.lowest(OPEN_PER_ROUND);
     long[] complete =
-        catalog.entries(open).stream().filter(catalog::awaitsNoStore).mapToLong(Entry::id).toArray();
+        catalog.entries(open).stream()
+            .filter(catalog::awaitsNoStore)
+            .mapToLong(Entry::id)
+            .toArray();
     Positions ready = share.choose(told.minus(unsettled).plus(Positions.of(complete)));
     offer(Feed.COMPLETED, ready, catalog.entries(ready).stream().flatMap(this::completedIfNews));
     return open.equals(waiting) ? 0 : open.last();
@@ -289,9 +291,7 @@ final class Outbox {
             erasure.getWeakerStoresList(), store -> erasure.getStoresOrThrow(store).getLevel()));
     data.put("nothing_found", erasure.getNothingFound());
     String finished =
-        ErasureState.of(erasure) == ErasureState.COMPLETE
-            ? "erasure.completed"
-            : "erasure.settled";
+        ErasureState.of(erasure) == ErasureState.COMPLETE ? "erasure.completed" : "erasure.settled";
     long firstAtMs = Math.max(erasure.getFirstAnsweredAtMs(), erasure.getFirstCompletedAtMs());
     long atMs =
         erasure.getStoresMap().values().stream()

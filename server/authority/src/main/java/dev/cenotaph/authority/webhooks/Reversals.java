@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.webhooks;
 
-import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.Catalog.Entry;
 import dev.cenotaph.authority.fences.ErasureIds;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Reversal;

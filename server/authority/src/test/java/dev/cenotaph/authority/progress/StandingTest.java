@@ -187,7 +187,9 @@ class StandingTest {
     assertThat(first().getFirstCompletedAtMs()).isZero();
     assertThat(first().getNothingFound()).isFalse();
     assertThat(read(view -> view.aftermath(1).get(1).getAccount().getConfirmed())).contains(false);
-    assertThat(erasure(2).getRetainedList()).map(kept -> kept.getStore()).containsExactly("kv", "books");
+    assertThat(erasure(2).getRetainedList())
+        .map(kept -> kept.getStore())
+        .containsExactly("kv", "books");
     assertThat(erasure(3).getUnconfirmedStoresList()).isEmpty();
     assertThat(read(view -> view.catalog().retainedCount())).contains(2L);
   }

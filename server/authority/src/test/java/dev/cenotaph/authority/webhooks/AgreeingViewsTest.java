@@ -106,7 +106,8 @@ class AgreeingViewsTest {
 
     seen.getRecheckedBuilder().setNumber(2).setRowsKept(0);
     report("ledger", Receipt.newBuilder(), seen);
-    assertThat(Positions.from(view().directives("ledger-0").getOverdue())).isEqualTo(Positions.of(1));
+    assertThat(Positions.from(view().directives("ledger-0").getOverdue()))
+        .isEqualTo(Positions.of(1));
   }
 
   @Test
@@ -170,7 +171,8 @@ class AgreeingViewsTest {
   private void confirm(String store, int id, int keptRows) throws IOException {
     steps.add("confirm %s %s keeping %s".formatted(store, id, keptRows));
     Model erasure = erasures.get(id - 1);
-    erasure.lapsed |= !erasure.confirmed.add(store) && keptRows > erasure.kept.getOrDefault(store, 0);
+    erasure.lapsed |=
+        !erasure.confirmed.add(store) && keptRows > erasure.kept.getOrDefault(store, 0);
     erasure.kept.put(store, keptRows);
     Observation.Builder seen = Observation.newBuilder();
     seen.getInspectedBuilder().setVerified(Positions.of(id).toMessage());
@@ -250,7 +252,8 @@ class AgreeingViewsTest {
     assertThat(!row.get(9).equals("0")).as(as).isEqualTo(erasure.lapsed);
     if (!state.equals("partial")) {
       JsonNode certificate = api.get("/v1/erasures/" + id + "/certificate").json();
-      for (String member : List.of("state", "retained", "first_answered_at", "first_completed_at")) {
+      for (String member :
+          List.of("state", "retained", "first_answered_at", "first_completed_at")) {
         assertThat(certificate.get(member)).as(as).isEqualTo(status.get(member));
       }
       checkWebhooks(id, status, as);
@@ -272,7 +275,8 @@ class AgreeingViewsTest {
     boolean complete = status.get("state").asText().equals("complete");
     View view = view();
     Webhook desk = new Webhook("desk", "http://127.0.0.1:1/", List.of(Webhook.newSecret()), 0);
-    Message first = new Outbox(view, desk).completed(view.catalog().entries(Positions.of(id)).get(0));
+    Message first =
+        new Outbox(view, desk).completed(view.catalog().entries(Positions.of(id)).get(0));
     assertThat(first.type()).as(as).isEqualTo(complete ? "erasure.completed" : "erasure.retained");
     assertThat(Instant.ofEpochMilli(first.atMs()))
         .as(as)
@@ -280,7 +284,9 @@ class AgreeingViewsTest {
 
     Deliveries.Builder told = Deliveries.newBuilder().setCompleted(Positions.of(id).toMessage());
     told.getReversalBuilder().setPartial(Positions.of(id).toMessage());
-    assertThat(Reversals.message(new Reversals().next(view, told.build()).orElseThrow(), view.ids()).type())
+    assertThat(
+            Reversals.message(new Reversals().next(view, told.build()).orElseThrow(), view.ids())
+                .type())
         .as(as)
         .isEqualTo(complete ? "erasures.complete_again" : "erasures.settled_again");
   }
@@ -316,7 +322,10 @@ class AgreeingViewsTest {
   private Outcome apply(Change.Builder change) throws IOException {
     Command.Builder command = Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(nextMs());
     byte[] answer =
-        api.fenceGroup.submit(command.addChanges(change).build().toByteString()).join().toByteArray();
+        api.fenceGroup
+            .submit(command.addChanges(change).build().toByteString())
+            .join()
+            .toByteArray();
     Outcome outcome = Answer.parseFrom(answer).getOutcomes(0);
     assertThat(outcome.getConflict()).isEmpty();
     return outcome;

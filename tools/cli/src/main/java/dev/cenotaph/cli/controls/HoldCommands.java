@@ -29,7 +29,8 @@ import picocli.CommandLine.Parameters;
 public final class HoldCommands {
   @Command(
       name = "place",
-      description = "Keep a subject's data. Of an erased subject, it saves only the kept rows that have a date.",
+      description =
+          "Keep a subject's data. Of an erased subject, it saves only the kept rows that have a date.",
       footer =
           "  cenotaph hold place cus-1042 --reason 'Case 27-114' --expires 2030-01-01T00:00:00Z --dir run")
   static final class Place extends ClusterCommand {

@@ -1,8 +1,8 @@
 package dev.cenotaph.cli.controls;
 
-import dev.cenotaph.cli.remote.InspectionText;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.cli.remote.InspectionText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package dev.cenotaph.cli.remote;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import dev.cenotaph.proof.CertificateWords;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
+import dev.cenotaph.proof.CertificateWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Puts into words what stores say beyond a count: faults, kept rows and other spellings. */
 public final class InspectionText {
@@ -38,7 +38,8 @@ public final class InspectionText {
   /** A store's last error and what it waits for, from its progress. Empty if it gives neither. */
   public static String whyPending(JsonNode progress) {
     String awaited = text(progress, "waiting_for");
-    return Stream.of(text(progress, "last_error"), awaited.isEmpty() ? "" : "waiting for " + awaited)
+    return Stream.of(
+            text(progress, "last_error"), awaited.isEmpty() ? "" : "waiting for " + awaited)
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("; "));
   }

@@ -1,12 +1,12 @@
 package dev.cenotaph.authority.fences.api;
 
-import dev.cenotaph.authority.fences.ErasureState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.core.Positions;
 import io.javalin.http.Context;
@@ -92,7 +92,9 @@ record ErasureFilter(
    * highest {@code most} and the one after them are sure to be there.
    */
   Positions positions(Catalog catalog, long through, int most) {
-    if (!allows(ErasureState.PARTIAL) && !allows(ErasureState.SETTLED) && !allows(ErasureState.COMPLETE)) {
+    if (!allows(ErasureState.PARTIAL)
+        && !allows(ErasureState.SETTLED)
+        && !allows(ErasureState.COMPLETE)) {
       return Positions.NONE;
     }
     Positions positions = catalog.mayDateFrom(Positions.range(1, through), sinceMs, untilMs);

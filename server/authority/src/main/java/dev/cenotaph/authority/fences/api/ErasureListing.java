@@ -1,12 +1,12 @@
 package dev.cenotaph.authority.fences.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.cenotaph.authority.fences.ErasureState;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.Catalog.Entry;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.fences.PartialCensus;
 import dev.cenotaph.authority.hosting.SettledCensus;
 import dev.cenotaph.authority.progress.api.RetainedView;

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.fences.api;
 
-import dev.cenotaph.authority.fences.ErasureState;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.Fields;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.progress.api.SpellingRoute;
 import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.authority.requests.HoldBook;

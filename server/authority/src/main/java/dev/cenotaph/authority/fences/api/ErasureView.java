@@ -1,14 +1,11 @@
 package dev.cenotaph.authority.fences.api;
 
-import dev.cenotaph.protocol.v1.RetainedRows;
-import dev.cenotaph.authority.fences.ErasureState;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.fences.Catalog;
 import dev.cenotaph.authority.fences.Catalog.Entry;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.progress.api.RetainedView;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.requests.RequestTerms;
@@ -20,6 +17,7 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.stores.api.WrittenOffView;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Erasure;
+import dev.cenotaph.protocol.v1.RetainedRows;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.hosting.api;
 
-import java.util.stream.Stream;
 import dev.cenotaph.authority.fences.Act;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Refuses a reopening that would pass erased rows off as new. A service's kept rows carry no

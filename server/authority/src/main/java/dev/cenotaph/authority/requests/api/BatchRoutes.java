@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.requests.api;
 
-import dev.cenotaph.authority.fences.ErasureState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.View;

@@ -1,10 +1,5 @@
 package dev.cenotaph.authority.requests.api;
 
-import dev.cenotaph.authority.stores.api.RegisteredStores;
-import dev.cenotaph.protocol.v1.Erasure;
-import java.util.ArrayList;
-import java.util.TreeSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -22,6 +17,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.stores.api.RegisteredStores;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -29,10 +25,14 @@ import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.Erasure;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

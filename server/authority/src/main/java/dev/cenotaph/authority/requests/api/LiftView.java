@@ -1,19 +1,20 @@
 package dev.cenotaph.authority.requests.api;
 
 import static java.util.stream.Collectors.joining;
-import dev.cenotaph.protocol.levels.Levels;
-import dev.cenotaph.protocol.v1.RetainedRows;
+
 import dev.cenotaph.authority.fences.Catalog;
-import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.requests.People;
 import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.ControlView;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.RequestBatch;
 import dev.cenotaph.authority.state.v1.SavedPolicy;
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.v1.RetainedRows;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.stores.api;
 
-import dev.cenotaph.protocol.config.StoreKind;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
@@ -15,6 +14,7 @@ import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.FenceModes;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Hosting;
