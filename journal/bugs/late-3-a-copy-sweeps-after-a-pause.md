@@ -9,7 +9,7 @@ But `Barrier.catchUp` takes the fences that the node's other copies have fetched
 **Effect.** Rows of an erased subject go sooner than the operator meant. They were hidden already, and no other row is touched. A node with one copy is not affected.
 So neither is Python's `test_a_withdrawn_confirmation_dates_no_answer`, whose paused store has a node for each shard.
 
-**Why it is open.** Either fix changes the barrier or the saga, so it needs the simulation and its mutants. Neither was tried.
-A copy could publish its orders to the node before it appends the fences, and `catchUp` could take both. Or a saga could sweep only as far as its own replies have reached, through the horizon that `Saga.limit` gives a hub's stores.
+**Fix.** A saga sweeps only as far as its own replies have reached, which `Barrier.orderedThrough` gives to `Saga.limit`. A copy that has taken another's fences so waits for one reply of its own, whose round has just left.
+The other way was for a copy to publish its orders to the node before it appends the fences. But it learns only by appending whether the reply is of its own history, so a foreign pause could have stuck.
 
-**Test.** `SharedFencesTest.noCopySweepsAnErasureThatFollowsAPause` is expected to fail.
+**Test.** `SharedFencesTest.noCopySweepsAnErasureThatFollowsAPause` was expected to fail, and now passes.

@@ -19,6 +19,17 @@ class CertificatePageTest {
   }
 
   @Test
+  void keptRowsAreNotCalledHiddenAndTheirHoldIsNamed() throws IOException {
+    String certificate =
+        """
+        {"erasure_id": "1", "subject": "ann", "stores": {}, "retained": [
+          {"store": "bank", "table": "loans", "rows": 1, "why": "AML", "until": "2020", "held": true}]}""";
+
+    assertThat(CertificatePage.of(new ObjectMapper().readTree(certificate)))
+        .contains("keeps 1 row of loans until 2020, and beyond that while a legal hold lasts.");
+  }
+
+  @Test
   void aStoreThatDoesNotCountWhatItRemovesIsGivenNoNumber() throws IOException {
     String certificate =
         """

@@ -193,6 +193,32 @@ class WeakerServicesTest extends WeakerServicesFixture {
   }
 
   @Test
+  void aReopeningCountsAFencedServicesKeptRowsAgain() throws IOException {
+    MemoryService books = stage.join("upgraded");
+    String id = cluster.erase("returning");
+    cluster.awaitComplete(id);
+    Object ledger = List.of(Map.of("table", "ledger", "rows", 1, "why", "Tax law"));
+    stage.offer(
+        "upgraded",
+        (path, body) ->
+            path.equals("/count") && body.at("/subjects/0").asText().equals("returning")
+                ? results(
+                    body.get("subjects"),
+                    one ->
+                        Map.of(
+                            "rows",
+                            0,
+                            "generation",
+                            books.guard(one.asText()),
+                            "retained",
+                            one.asText().equals("returning") ? ledger : List.of()))
+                : books.answer(path, body));
+
+    assertThat(stage.command(4, "reopen", "returning")).contains("upgraded keeps rows");
+    await(id, "/state", "settled");
+  }
+
+  @Test
   void aCertificateSaysThatAStoreWasRetiredBeforeItAnswered() throws IOException {
     stage.command(0, "store", "add", "cellar", "--kind", "manual", "--level", "attested");
     String id = cluster.erase("boxed");

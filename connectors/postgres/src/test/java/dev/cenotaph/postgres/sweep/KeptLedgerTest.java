@@ -107,12 +107,12 @@ class KeptLedgerTest extends AttachedBank {
   @Test
   void anotherSubjectsRowStaysForTheHoldOfOneThatItMentions() throws Exception {
     add(
-        "CREATE TABLE payments (payer text, payee text, day date DEFAULT now()); INSERT INTO payments VALUES ('ed', 'flo')",
+        "CREATE TABLE gifts (payer text, payee text, day date DEFAULT now()); INSERT INTO gifts VALUES ('ed', 'flo')",
         """
-        {"name": "public.payments", "subject": "payer", "reference": ["payee"], "keep": {"for": "5 years", "from": "day", "why": "tax"}}""");
+        {"name": "public.gifts", "subject": "payer", "reference": ["payee"], "keep": {"for": "5 years", "from": "day", "why": "tax"}}""");
     erase("ed");
     erase("flo");
-    behindTheFence("UPDATE payments SET day = '2000-01-01'");
+    behindTheFence("UPDATE gifts SET day = '2000-01-01'");
 
     Fence erasure = Fence.newBuilder().setSubject("flo").setGeneration(2).build();
     store.engine().heedHolds(Map.of(2L, erasure), Positions.of(2), 0);
