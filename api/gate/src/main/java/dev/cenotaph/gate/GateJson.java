@@ -66,6 +66,7 @@ final class GateJson {
   static ServiceGate.Vouch vouch(byte[] body) {
     boolean vouched = false;
     Long needs = null;
+    String server = null;
     try (JsonParser in = JSON.createParser(body)) {
       expect(in, in.nextToken(), JsonToken.START_OBJECT);
       for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
@@ -73,13 +74,15 @@ final class GateJson {
         vouched |= field.equals("vouched") && value == JsonToken.VALUE_TRUE;
         if (field.equals("needs") && value == JsonToken.VALUE_NUMBER_INT) {
           needs = in.getLongValue();
+        } else if (field.equals("server") && value == JsonToken.VALUE_STRING) {
+          server = in.getText();
         }
         in.skipChildren();
       }
     } catch (IOException e) {
       throw malformed();
     }
-    return new ServiceGate.Vouch(vouched, needs);
+    return new ServiceGate.Vouch(vouched, needs, server);
   }
 
   static byte[] screening(List<String> subjects) {

@@ -62,8 +62,17 @@ final class Hubs {
     http = (caPem == null ? client : client.sslContext(trusting(caPem))).build();
   }
 
+  Duration timeout() {
+    return timeout;
+  }
+
   byte[] call(String path, byte[] body) {
-    long deadline = System.nanoTime() + timeout.toNanos();
+    return call(path, body, timeout);
+  }
+
+  /** It never takes longer than the gate's own timeout. */
+  byte[] call(String path, byte[] body, Duration within) {
+    long deadline = System.nanoTime() + Math.min(timeout.toNanos(), within.toNanos());
     try {
       for (int tries = 1; ; tries++) {
         long patience = tries <= urls.size() ? FIRST_PATIENCE_NANOS : PATIENCE_NANOS;

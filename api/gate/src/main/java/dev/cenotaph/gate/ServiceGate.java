@@ -12,15 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Each call throws {@link GateException} if it gets no answer. Thread-safe.
  */
 public final class ServiceGate {
-  private static final Duration ONE_ROUND = Duration.ofSeconds(10);
-
   /**
    * A hub's word on a database.
    *
    * @param vouched whether it has every acknowledged fence
    * @param needs for the next question, if the database's server and epoch are the same by then
+   * @param server the only one that may be trusted, if the hubs know its name
    */
-  public record Vouch(boolean vouched, @Nullable Long needs) {}
+  public record Vouch(boolean vouched, @Nullable Long needs, @Nullable String server) {}
 
   private final Hubs hubs;
   private final String store;
@@ -32,7 +31,13 @@ public final class ServiceGate {
 
   /** The caller promises to delete no rows that a verdict calls undated. */
   public List<HubGate.Verdict> judge(List<HubGate.Write> writes) {
-    byte[] answer = hubs.call(store + "/gate?undated=spared", GateJson.request(writes, List.of()));
+    return judge(writes, hubs.timeout());
+  }
+
+  /** Like {@link #judge(List)}, but it gives up sooner. */
+  public List<HubGate.Verdict> judge(List<HubGate.Write> writes, Duration within) {
+    byte[] answer =
+        hubs.call(store + "/gate?undated=spared", GateJson.request(writes, List.of()), within);
     return sized(GateJson.answer(answer).writes(), writes.size());
   }
 
@@ -46,14 +51,14 @@ public final class ServiceGate {
   }
 
   /** Puts writes that the service has refused on record, once for each unique name. */
-  public void record(Map<String, HubGate.Write> refused) {
+  public void record(Map<String, HubGate.Write> refused, Duration within) {
     HandIn.send(
-        refused.entrySet(), body -> hubs.round(store + "/gate?unanswered=true", body, ONE_ROUND));
+        refused.entrySet(), body -> hubs.round(store + "/gate?unanswered=true", body, within));
   }
 
-  public Vouch vouch(long epoch, long guarded, @Nullable Long needs) {
+  public Vouch vouch(long epoch, long guarded, @Nullable Long needs, Duration within) {
     String body = "{\"epoch\":" + epoch + ",\"guarded\":" + guarded + ",\"needs\":" + needs + "}";
-    return GateJson.vouch(hubs.round(store + "/vouch", body.getBytes(UTF_8), ONE_ROUND));
+    return GateJson.vouch(hubs.round(store + "/vouch", body.getBytes(UTF_8), within));
   }
 
   private static HubGate.Reading only(byte[] answer) {

@@ -42,6 +42,11 @@ record Database(DataSource source, Dialect dialect) {
     return transaction(dialect.beforeSweep(), work, dialect.afterSweep());
   }
 
+  /** The same on a connection that the caller holds, and that is in no transaction. */
+  <R extends @Nullable Object> R sweep(Connection tx, Work<R> work) throws SQLException {
+    return transaction(tx, dialect.beforeSweep(), work, dialect.afterSweep());
+  }
+
   static int update(Connection tx, String sql, Object... values) throws SQLException {
     try (PreparedStatement statement = prepare(tx, sql, values)) {
       return statement.executeUpdate();
@@ -71,8 +76,14 @@ record Database(DataSource source, Dialect dialect) {
 
   private <R extends @Nullable Object> R transaction(
       List<String> before, Work<R> work, List<String> after) throws SQLException {
-    try (Connection tx = source.getConnection();
-        Ending ending = new Ending(tx, tx.getAutoCommit(), after)) {
+    try (Connection tx = source.getConnection()) {
+      return transaction(tx, before, work, after);
+    }
+  }
+
+  private static <R extends @Nullable Object> R transaction(
+      Connection tx, List<String> before, Work<R> work, List<String> after) throws SQLException {
+    try (Ending ending = new Ending(tx, tx.getAutoCommit(), after)) {
       tx.setAutoCommit(false);
       run(tx, before);
       R result = work.run(tx);

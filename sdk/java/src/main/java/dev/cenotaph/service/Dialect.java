@@ -50,6 +50,15 @@ enum Dialect {
 
     @Override
     String server() {
+      return """
+          SELECT CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ', system_identifier,
+            left(pg_walfile_name(pg_current_wal_lsn()), 8), current_database()) END
+          FROM pg_control_system()
+          """;
+    }
+
+    @Override
+    String process() {
       return "CASE WHEN NOT pg_is_in_recovery()"
           + " THEN extract(epoch FROM pg_postmaster_start_time())::text END, 0";
     }
@@ -117,9 +126,16 @@ enum Dialect {
           + " ON DUPLICATE KEY UPDATE generation = generation";
     }
 
-    /** UUID_SHORT holds the server's start in seconds, plus one for every 16 million calls. */
+    /** Only MariaDB runs the first comment, and only MySQL the second. */
     @Override
     String server() {
+      return "SELECT CONCAT_WS(' ', @@server_id, DATABASE()"
+          + " /*M! , @@hostname, @@port */ /*!80000 , @@server_uuid */)";
+    }
+
+    /** UUID_SHORT holds the server's start in seconds, plus one for every 16 million calls. */
+    @Override
+    String process() {
       return "IF(CONCAT(@@read_only) IN ('0', 'OFF'),"
           + " CONCAT_WS(' ', @@server_id, @@hostname, @@port), NULL), UUID_SHORT() >> 24";
     }
@@ -160,8 +176,11 @@ enum Dialect {
   /** It locks a guard that is not there yet too, which SELECT FOR UPDATE would not. */
   abstract String upsert();
 
-  /** Selects the last two fields of a {@link Guards.Standing}. */
+  /** Selects a name that outlasts a restart, and that no replica or promoted standby has. */
   abstract String server();
+
+  /** Selects the last two fields of a {@link Guards.Standing}. */
+  abstract String process();
 
   /** Selects each table's schema and name, and whether a statement finds it by its name alone. */
   abstract String tables();

@@ -33,8 +33,12 @@ record Fields(JsonNode json) {
     return all;
   }
 
+  boolean has(String name) {
+    return json.hasNonNull(name);
+  }
+
   Optional<Fields> optional(String name) {
-    return json.hasNonNull(name) ? Optional.of(new Fields(json.get(name))) : Optional.empty();
+    return has(name) ? Optional.of(new Fields(json.get(name))) : Optional.empty();
   }
 
   String subject() {

@@ -17,6 +17,8 @@ final class Guards {
 
   private static final String ONE = "SELECT generation FROM cenotaph_guard WHERE subject = ?";
   private static final String THE_EPOCH = "(" + ONE.replace("?", "'" + EPOCH + "'") + ")";
+  private static final String THE_GUARDED = "(" + ONE.replace("?", "'" + GUARDED + "'") + ")";
+  private static final String UNREAD = Long.toString(Long.MAX_VALUE);
 
   /**
    * A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue. Its
@@ -25,44 +27,58 @@ final class Guards {
   private static final String SHARE_IN_POSTGRESQL =
       """
       WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 6207))),
-      held AS (SELECT generation FROM cenotaph_guard
+      held AS (SELECT generation, false AS alone FROM cenotaph_guard
         WHERE subject = ? AND EXISTS (TABLE turn) FOR SHARE),
       made AS (INSERT INTO cenotaph_guard SELECT ?, 1 FROM turn WHERE NOT EXISTS (TABLE held)
         ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation
-        RETURNING generation)
-      SELECT generation, %s, %s FROM (TABLE held UNION ALL TABLE made) AS guard
+        RETURNING generation, true)
+      SELECT generation, %s, %s, %s, alone FROM (TABLE held UNION ALL TABLE made) AS guard
       """
-          .formatted(THE_EPOCH, Dialect.POSTGRESQL.server());
-
-  /** A plain read would take the transaction's snapshot before the service's own locks. */
-  private static final String SHARE_IN_MYSQL =
-      """
-      SELECT g.generation, e.generation, %s FROM cenotaph_guard e JOIN cenotaph_guard g
-      WHERE e.subject = '%s' AND g.subject = ? LOCK IN SHARE MODE
-      """
-          .formatted(Dialect.MYSQL.server(), EPOCH);
+          .formatted(THE_EPOCH, THE_GUARDED, Dialect.POSTGRESQL.process());
 
   /** A read-only transaction cannot make a missing guard, so it locks the gap. */
   private static final String LATEST_IN_MYSQL =
       """
-      SELECT g.generation, e.generation, %s FROM cenotaph_guard e
+      SELECT g.generation, e.generation, %s, %s FROM cenotaph_guard e
       LEFT JOIN cenotaph_guard g ON g.subject = ? WHERE e.subject = '%s' LOCK IN SHARE MODE
       """
-          .formatted(Dialect.MYSQL.server(), EPOCH);
+          .formatted(UNREAD, Dialect.MYSQL.process(), EPOCH);
 
   private static final int MOST_KNOWN = 100_000;
+
+  /** What a lock in MySQL reads beside the guard. PostgreSQL reads it all, and locks none of it. */
+  enum Beside {
+    /** The gate has judged the write. It stays off the epoch, which a hub may be changing. */
+    NOTHING("1, " + UNREAD, ""),
+
+    /** A plain read would take the transaction's snapshot before the service's own locks. */
+    THE_LOCKED_EPOCH("e.generation, " + UNREAD, "JOIN cenotaph_guard e ON e.subject = ' epoch'"),
+
+    /** Only in the last step. Every erasure changes {@code guarded}, so it is never locked. */
+    BOTH_NUMBERS("e.generation, " + THE_GUARDED, "JOIN cenotaph_guard e ON e.subject = ' epoch'");
+
+    private final String query;
+
+    Beside(String numbers, String join) {
+      query =
+          "SELECT g.generation, %s, %s FROM cenotaph_guard g %s WHERE g.subject = ? LOCK IN SHARE MODE"
+              .formatted(numbers, Dialect.MYSQL.process(), join);
+    }
+  }
 
   /**
    * A guard, and what tells whether it may be trusted, from one statement.
    *
-   * @param server null on a replica
+   * @param process the server's process, or null on a read-only replica
    * @param started it may drift by one while the server runs
    */
-  record Standing(long guard, long epoch, @Nullable String server, long started) {
+  record Standing(long guard, long epoch, long guarded, @Nullable String process, long started) {
+    /** Whether it is the same server in the same epoch, and has lost no guard. */
     boolean continues(Standing earlier) {
       return epoch == earlier.epoch
-          && server != null
-          && server.equals(earlier.server)
+          && guarded >= earlier.guarded
+          && process != null
+          && process.equals(earlier.process)
           && Math.abs(started - earlier.started) <= 1;
     }
 
@@ -70,10 +86,17 @@ final class Guards {
       return new Standing(
           Math.max(1, row.getLong(1)),
           Math.max(1, row.getLong(2)),
-          row.getString(3),
-          row.getLong(4));
+          Math.max(1, row.getLong(3)),
+          row.getString(4),
+          row.getLong(5));
     }
   }
+
+  /** A locked guard. {@code alone} says that the subject's other writers must wait. */
+  record Held(Standing now, boolean alone) {}
+
+  /** {@code server} is null until the fence has first been local. */
+  record Look(Standing now, @Nullable String server) {}
 
   private final Dialect dialect;
 
@@ -89,8 +112,17 @@ final class Guards {
   }
 
   Standing standing(Connection tx, String subject) throws SQLException {
-    String sql = "SELECT (" + ONE + "), " + THE_EPOCH + ", " + dialect.server();
+    String sql = "SELECT (%s), %s, %s, %s".formatted(ONE, THE_EPOCH, THE_GUARDED, dialect.process());
     return Database.query(tx, Standing::of, sql, subject).get(0);
+  }
+
+  Look look(Connection tx) throws SQLException {
+    Standing now = standing(tx, GUARDED);
+    return new Look(now, now.epoch > 1 ? server(tx) : null);
+  }
+
+  @Nullable String server(Connection tx) throws SQLException {
+    return Database.query(tx, row -> row.getString(1), dialect.server()).get(0);
   }
 
   /** Locks the guard for this transaction alone, and creates it at 1. */
@@ -100,14 +132,15 @@ final class Guards {
   }
 
   /** The same, with what {@link #share} gives. */
-  Standing lockStanding(Connection tx, String subject) throws SQLException {
+  Held own(Connection tx, String subject, Beside beside) throws SQLException {
     Database.update(tx, dialect.upsert(), subject);
-    if (dialect == Dialect.MYSQL) {
-      List<Standing> found = Database.query(tx, Standing::of, SHARE_IN_MYSQL, subject);
-      // A restore may have taken the epoch away. Then the server goes unnamed, and untrusted.
-      return found.isEmpty() ? new Standing(lock(tx, subject), 1, null, 0) : found.get(0);
+    if (dialect == Dialect.POSTGRESQL) {
+      return new Held(standing(tx, subject), true);
     }
-    return standing(tx, subject);
+    List<Standing> found = Database.query(tx, Standing::of, beside.query, subject);
+    // A restore may have taken the epoch away. Then the server goes unnamed, and untrusted.
+    return new Held(
+        found.isEmpty() ? new Standing(lock(tx, subject), 1, 1, null, 0) : found.get(0), true);
   }
 
   /** Like {@link #lock}, for a sweep. Later writers wait behind it. */
@@ -120,25 +153,28 @@ final class Guards {
   }
 
   /** Keeps the guard as it is until the transaction ends. Other writers may do the same. */
-  Standing share(Connection tx, String subject) throws SQLException {
+  Held share(Connection tx, String subject, Beside beside) throws SQLException {
     if (dialect == Dialect.POSTGRESQL) {
-      return Database.query(tx, Standing::of, SHARE_IN_POSTGRESQL, subject, subject, subject)
-          .get(0);
+      Database.RowReader<Held> held = row -> new Held(Standing.of(row), row.getBoolean(6));
+      return Database.query(tx, held, SHARE_IN_POSTGRESQL, subject, subject, subject).get(0);
     }
+    boolean made = false;
     // Locking a missing guard locks its gap, in which two first writes would deadlock.
-    if (!known.contains(subject)
-        && Database.update(tx, "INSERT IGNORE INTO cenotaph_guard VALUES (?, 1)", subject) == 0) {
+    if (!known.contains(subject)) {
+      made = Database.update(tx, "INSERT IGNORE INTO cenotaph_guard VALUES (?, 1)", subject) > 0;
       if (known.size() >= MOST_KNOWN) {
         known.clear();
       }
-      known.add(subject);
+      if (!made) {
+        known.add(subject);
+      }
     }
-    List<Standing> found = Database.query(tx, Standing::of, SHARE_IN_MYSQL, subject);
+    List<Standing> found = Database.query(tx, Standing::of, beside.query, subject);
     if (found.isEmpty()) {
       known.clear();
-      return lockStanding(tx, subject);
+      return own(tx, subject, beside);
     }
-    return found.get(0);
+    return new Held(found.get(0), made);
   }
 
   /**
@@ -147,7 +183,7 @@ final class Guards {
    */
   @Nullable Standing latest(Connection tx, String subject) throws SQLException {
     if (!tx.isReadOnly()) {
-      return share(tx, subject);
+      return share(tx, subject, Beside.THE_LOCKED_EPOCH).now;
     }
     return dialect == Dialect.MYSQL
         ? Database.query(tx, Standing::of, LATEST_IN_MYSQL, subject).stream()

@@ -44,14 +44,18 @@ final class HubCalls {
                       row -> List.of(row.getString(1), row.getString(2)),
                       "SELECT mark, progress FROM cenotaph_state")
                   .get(0);
-          Guards.Standing local = guards.standing(tx, Guards.GUARDED);
+          Guards.Look look = guards.look(tx);
+          Map<String, Object> local = new LinkedHashMap<>();
+          local.put("epoch", look.now().epoch());
+          local.put("guarded", look.now().guarded());
+          ofNullable(look.server()).ifPresent(name -> local.put("server", name));
           return Answer.ok(
               Map.of(
                   "protocol", 1,
                   "level", "fenced",
                   "mark", saved.get(0),
                   "progress", saved.get(1),
-                  "local", Map.of("epoch", local.epoch(), "guarded", local.guard())));
+                  "local", local));
         });
   }
 
@@ -95,8 +99,8 @@ final class HubCalls {
                   "UPDATE cenotaph_state SET mark = ?, progress = ?",
                   call.text("mark"),
                   call.text("progress"));
-              if (local.isPresent()) {
-                saveLocal(tx, local.get());
+              if (local.isPresent() && !saveEpoch(tx, local.get())) {
+                return moved(tx);
               }
               // Writers lock their subjects in this order too, so no two wait for each other.
               Map<Claim, Rows.Removal> results = new LinkedHashMap<>();
@@ -104,6 +108,9 @@ final class HubCalls {
                   targets.stream().sorted(Comparator.comparing(Claim::subject)).toList()) {
                 results.put(
                     target, rows.sweep(tx, target, limit, expiring.contains(target.subject())));
+              }
+              if (local.isPresent() && !saveGuarded(tx, local.get())) {
+                return moved(tx);
               }
               return Answer.ok(Map.of("results", targets.stream().map(results::get).toList()));
             });
@@ -113,45 +120,75 @@ final class HubCalls {
     return answer;
   }
 
-  /** Every write in MySQL shares the lock on the epoch, so it is locked only to raise it. */
-  private void saveLocal(Connection tx, Fields local) throws SQLException {
-    Guards.Standing saved = guards.standing(tx, Guards.GUARDED);
-    if (saved.epoch() < local.number("epoch")) {
+  private static Answer moved(Connection tx) throws SQLException {
+    tx.rollback();
+    return Answer.failed(409, "The server or its guards are not those that the hub has seen");
+  }
+
+  /** Local writes in MySQL share the lock on the epoch, so it is locked only to raise it. */
+  private boolean saveEpoch(Connection tx, Fields local) throws SQLException {
+    if (local.has("server") && !local.text("server").equals(guards.server(tx))) {
+      return false;
+    }
+    if (guards.get(tx, Guards.EPOCH) < local.number("epoch")) {
       guards.put(tx, Guards.EPOCH, local.number("epoch"));
     }
-    if (saved.guard() != local.number("guarded")) {
-      guards.put(tx, Guards.GUARDED, local.number("guarded"));
+    return true;
+  }
+
+  /** It comes last, so that its lock is not held while a subject's is awaited. */
+  private boolean saveGuarded(Connection tx, Fields local) throws SQLException {
+    long wanted = local.number("guarded");
+    long saved = guards.get(tx, Guards.GUARDED);
+    if (saved != wanted) {
+      saved = guards.lock(tx, Guards.GUARDED);
+      guards.set(tx, Guards.GUARDED, wanted);
     }
+    return !local.has("from") || local.number("from") == saved;
   }
 
   private Answer count(List<String> subjects) throws SQLException {
-    return database.read(
-        tx -> {
-          Statements counted = new Statements();
-          Connection heard = counted.overhear(tx);
-          List<Long> counts = new ArrayList<>();
-          for (String subject : subjects) {
-            counts.add(tables.count(heard, subject));
-          }
-          List<String> unlisted = subjects.isEmpty() ? List.of() : check.unlisted(tx, counted);
-          if (!unlisted.isEmpty()) {
-            String detail =
-                "count does not read these tables: %s. Add each to delete and count, or to kept if its rows are to stay, or to impersonal if it has no personal data"
-                    .formatted(unlisted);
-            LOG.log(Level.ERROR, detail);
-            return new Answer(422, Map.of("detail", detail, "unlisted", unlisted));
-          }
-          List<Object> results = new ArrayList<>();
-          for (String subject : subjects) {
-            results.add(
-                Map.of(
-                    "rows", counts.get(results.size()),
-                    "generation", guards.get(tx, subject),
-                    "retained", rows.retained(tx, subject),
-                    "stored_as", tables.linked(tx, subject)));
-          }
-          return Answer.ok(Map.of("results", results));
-        });
+    try {
+      return database.read(tx -> count(tx, subjects));
+    } catch (SQLException | RuntimeException e) {
+      List<String> filtered = TableCheck.isDenial(e) ? database.read(check::filtered) : List.of();
+      if (filtered.isEmpty()) {
+        throw e;
+      }
+      return unlisted(filtered);
+    }
+  }
+
+  private Answer count(Connection tx, List<String> subjects) throws SQLException {
+    check.forbidFilters(tx);
+    Statements counted = new Statements();
+    Connection heard = counted.overhear(tx);
+    List<Long> counts = new ArrayList<>();
+    for (String subject : subjects) {
+      counts.add(tables.count(heard, subject));
+    }
+    List<String> unlisted = subjects.isEmpty() ? List.of() : check.unlisted(tx, counted);
+    if (!unlisted.isEmpty()) {
+      return unlisted(unlisted);
+    }
+    List<Object> results = new ArrayList<>();
+    for (String subject : subjects) {
+      results.add(
+          Map.of(
+              "rows", counts.get(results.size()),
+              "generation", guards.get(tx, subject),
+              "retained", rows.retained(tx, subject),
+              "stored_as", tables.linked(tx, subject)));
+    }
+    return Answer.ok(Map.of("results", results));
+  }
+
+  private static Answer unlisted(List<String> unlisted) {
+    String detail =
+        "count does not read these tables: %s. Add each to delete and count, or to kept if its rows are to stay, or to impersonal if it has no personal data"
+            .formatted(unlisted);
+    LOG.log(Level.ERROR, detail);
+    return new Answer(422, Map.of("detail", detail, "unlisted", unlisted));
   }
 
   private Answer export(String subject, String cursor) throws SQLException {

@@ -1,5 +1,9 @@
 package dev.cenotaph.service;
 
+import java.sql.Connection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
@@ -19,56 +23,95 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that were refused with no hub. They wait in the service's database, and any of its
- * processes hands them in. It first takes them, so that no other does. Thread-safe.
+ * processes hands them in. It first takes them, so that no other does. They also wait in memory,
+ * since the database may be restored. Thread-safe.
  */
 final class Refusals {
   private static final Logger LOG = System.getLogger(Refusals.class.getName());
   private static final int MOST_IN_MEMORY = 10_000;
   private static final int AT_ONCE = 500;
   private static final long TAKEN_FOR_S = 60;
-  private static final long SAVE_WITHIN_MS = 1000;
+
+  /** These writes are refused, and {@code told} is for the caller once that is on record. */
+  static final class Unrecorded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final transient List<Claim> claims;
+    private final RuntimeException told;
+
+    Unrecorded(List<Claim> claims, RuntimeException told) {
+      this.claims = claims;
+      this.told = told;
+    }
+  }
 
   private record Saved(String id, Claim claim) {}
 
   private final Database database;
   private final Hubs hubs;
-  private final Executor saver;
-  private final BlockingQueue<Claim> unsaved = new LinkedBlockingQueue<>(MOST_IN_MEMORY);
-  private final AtomicBoolean fresh = new AtomicBoolean();
+  private final Map<String, Claim> remembered = new ConcurrentHashMap<>();
 
-  /** The save that is queued and has not begun. */
-  private @Nullable CompletableFuture<Void> nextSave;
-
-  Refusals(Database database, Hubs hubs, Executor saver) {
+  Refusals(Database database, Hubs hubs) {
     this.database = database;
     this.hubs = hubs;
-    this.saver = saver;
   }
 
   /**
-   * Returns once they are saved, or after a second. The caller may hold the pool's last connection,
-   * so it must not wait for ever.
+   * Gives what the caller is to hear, which is "refused" only if the event is durable.
+   *
+   * @param held the caller's connection, if it has one. A second one might never come, so this is
+   *     rolled back and used if no hub takes the event at once.
    */
-  void keep(List<Claim> claims) {
-    claims.forEach(unsaved::offer);
+  RuntimeException record(Unrecorded refusal, @Nullable Connection held) {
+    Map<String, Claim> named = new LinkedHashMap<>();
+    refusal.claims.forEach(claim -> named.put(UUID.randomUUID().toString(), claim));
+    if (hubs.recordAtOnce(named)) {
+      return refusal.told;
+    }
     try {
-      saveSoon().copy().completeOnTimeout(null, SAVE_WITHIN_MS, TimeUnit.MILLISECONDS).join();
-    } catch (RejectedExecutionException closed) {
-      LOG.log(Level.WARNING, "The service is closed, so a refused write goes unaudited");
+      if (held == null) {
+        database.sweep(tx -> save(tx, named));
+      } else {
+        held.rollback();
+        database.sweep(held, tx -> save(tx, named));
+      }
+      return refusal.told;
+    } catch (SQLException | RuntimeException e) {
+      LOG.log(Level.WARNING, "Cannot save the refused writes, so they wait in memory", e);
+      return refusal.told instanceof RefusedException
+          ? new UnavailableException("The write's refusal cannot be put on record", e)
+          : refusal.told;
+    } finally {
+      if (remembered.size() < MOST_IN_MEMORY) {
+        remembered.putAll(named);
+      }
     }
   }
 
-  /** Whether this process has saved any since it last asked. */
-  boolean hasNew() {
-    return fresh.getAndSet(false) || !unsaved.isEmpty();
+  /** Whether this process has any that no hub is known to have. */
+  boolean hasOwn() {
+    return !remembered.isEmpty();
   }
 
+  /** One thread calls this. A hub records each id once, however often it is sent. */
   void handIn() throws SQLException {
-    save();
+    try {
+      handInSaved();
+    } finally {
+      Map<String, Claim> left = new LinkedHashMap<>();
+      remembered.entrySet().stream()
+          .limit(MOST_IN_MEMORY)
+          .forEach(one -> left.put(one.getKey(), one.getValue()));
+      if (!left.isEmpty()) {
+        send(left);
+      }
+    }
+  }
+
+  private void handInSaved() throws SQLException {
     for (List<Saved> taken = take(); !taken.isEmpty(); taken = take()) {
       List<Saved> these = taken;
-      boolean recorded =
-          hubs.record(these.stream().collect(Collectors.toMap(Saved::id, Saved::claim)));
+      boolean recorded = send(these.stream().collect(Collectors.toMap(Saved::id, Saved::claim)));
       String settle =
           recorded
               ? "DELETE FROM cenotaph_unanswered WHERE id = ?"
@@ -86,44 +129,24 @@ final class Refusals {
     }
   }
 
-  private synchronized CompletableFuture<Void> saveSoon() {
-    if (nextSave == null) {
-      nextSave =
-          CompletableFuture.runAsync(
-              () -> {
-                synchronized (this) {
-                  nextSave = null;
-                }
-                save();
-              },
-              saver);
+  private boolean send(Map<String, Claim> named) {
+    boolean recorded = hubs.record(named);
+    if (recorded) {
+      named.keySet().forEach(remembered::remove);
     }
-    return nextSave;
+    return recorded;
   }
 
-  private void save() {
-    List<Claim> claims = new ArrayList<>();
-    if (unsaved.drainTo(claims) == 0) {
-      return;
+  private static boolean save(Connection tx, Map<String, Claim> named) throws SQLException {
+    for (Map.Entry<String, Claim> one : named.entrySet()) {
+      Database.update(
+          tx,
+          "INSERT INTO cenotaph_unanswered VALUES (?, ?, ?, 0)",
+          one.getKey(),
+          one.getValue().subject(),
+          one.getValue().generation());
     }
-    try {
-      database.sweep(
-          tx -> {
-            for (Claim claim : claims) {
-              Database.update(
-                  tx,
-                  "INSERT INTO cenotaph_unanswered VALUES (?, ?, ?, 0)",
-                  UUID.randomUUID().toString(),
-                  claim.subject(),
-                  claim.generation());
-            }
-            return true;
-          });
-      fresh.set(true);
-    } catch (SQLException | RuntimeException e) {
-      LOG.log(Level.WARNING, "Cannot save the refused writes, so they wait in memory", e);
-      claims.forEach(unsaved::offer);
-    }
+    return true;
   }
 
   private List<Saved> take() throws SQLException {

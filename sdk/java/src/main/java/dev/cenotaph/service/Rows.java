@@ -13,7 +13,8 @@ import java.util.TreeMap;
 record Rows(Database database, Guards guards, Tally tally, Tables<Connection> tables) {
   private static final int LEFTOVERS_AT_ONCE = 10_000;
 
-  record Removal(String status, long removed) {}
+  /** {@code guard} is where the subject's guard now stands. */
+  record Removal(String status, long removed, long guard) {}
 
   /** Kept rows count too. */
   boolean exist(Connection tx, String subject) throws SQLException {
@@ -41,8 +42,9 @@ record Rows(Database database, Guards guards, Tally tally, Tables<Connection> ta
 
   /** With {@code expire}, the kept rows that are due go too. */
   Removal sweep(Connection tx, Claim target, int limit, boolean expire) throws SQLException {
-    if (guards.seize(tx, target.subject()) > target.generation()) {
-      return new Removal("done", 0);
+    long guard = guards.seize(tx, target.subject());
+    if (guard > target.generation()) {
+      return new Removal("done", 0, guard);
     }
     guards.set(tx, target.subject(), target.generation());
     long removed = limit > 0 ? tables.delete(tx, target.subject(), limit) : 0;
@@ -56,7 +58,7 @@ record Rows(Database database, Guards guards, Tally tally, Tables<Connection> ta
       // An operator has said which of a reopened subject's rows are to stay.
       tally.take(tx, target);
     }
-    return new Removal(removed < limit ? "done" : "more", removed);
+    return new Removal(removed < limit ? "done" : "more", removed, target.generation());
   }
 
   /** Sweeps what a restore has brought back of a subject that is now reopened. */

@@ -1,5 +1,8 @@
 package dev.cenotaph.service;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import dev.cenotaph.gate.HubGate;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -21,37 +24,35 @@ import org.jspecify.annotations.Nullable;
  * Fences one database, in which it creates its own three tables. Any thread may use it.
  *
  * <pre>{@code
- * service.fence(connection, customer, generation);
- * // Insert the customer's rows on that connection, and commit.
+ * service.write(customer, generation, tx -> insertOrder(tx, customer));
  * }</pre>
  */
 public final class Service implements AutoCloseable {
   private static final Logger LOG = System.getLogger(Service.class.getName());
-  private static final int LOOKS_PER_HAND_IN = 10;
-  private static final int MOST_CHORES = 10_000;
-
-  /** A step that needs a transaction of its own, after the caller's. */
-  private record Chore(Claim claim, boolean deletesLeftovers) {}
+  private static final int ROUNDS_PER_HAND_IN = 10;
 
   private final Rows rows;
   private final Hubs hubs;
   private final LocalFence local;
   private final Refusals refusals;
   private final Writes writes;
+
+  // Each waits for something else, so that a hub that hangs never blinds the watcher.
   private final ScheduledExecutorService watcher = thread("watch");
-  private final ScheduledExecutorService saver = thread("refusals");
+  private final ScheduledExecutorService asker = thread("vouch");
+  private final ScheduledExecutorService courier = thread("refusals");
   private final ScheduledExecutorService janitor = thread("chores");
-  private final Set<Chore> chores = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean lookPlanned = new AtomicBoolean();
-  private long looks;
+  private final AtomicReference<Guards.@Nullable Look> unjudged = new AtomicReference<>();
+  private long rounds;
 
   private Service(Hubs hubs, Database database, Tables<Connection> tables) {
     this.hubs = hubs;
     Guards guards = new Guards(database.dialect());
     rows = new Rows(database, guards, new Tally(guards, tables), tables);
     local = new LocalFence(database, guards, hubs);
-    refusals = new Refusals(database, hubs, saver);
-    writes = new Writes(rows, hubs, local, refusals);
+    refusals = new Refusals(database, hubs);
+    writes = new Writes(rows, hubs, local, refusals, new Chores(rows, janitor));
   }
 
   /**
@@ -68,6 +69,7 @@ public final class Service implements AutoCloseable {
   static Service open(Hubs hubs, DataSource source, Tables<Connection> tables) throws SQLException {
     Service service = new Service(hubs, Database.open(source), tables);
     service.watcher.scheduleWithFixedDelay(service::look, 0, 1, TimeUnit.SECONDS);
+    service.courier.scheduleWithFixedDelay(service::handIn, 0, 1, TimeUnit.SECONDS);
     return service;
   }
 
@@ -76,58 +78,44 @@ public final class Service implements AutoCloseable {
     return local.trust() != null;
   }
 
+  /** Fences the caller's open transaction, which must then be committed through the result. */
+  public FencedTransaction join(Connection tx) throws SQLException {
+    return new FencedTransaction(writes, tx, null);
+  }
+
   /**
-   * Lets the caller's open transaction write the subject's rows. No erasure of the subject passes
-   * until that transaction ends. Call it before the first such write. If it throws after one, roll
-   * back.
+   * Runs the work in a new transaction that is fenced, and commits it.
    *
    * @param generation 1, unless the subject has been reopened
    * @throws RefusedException if the subject is erased, or has another generation
    * @throws UnavailableException if that cannot be told
    */
-  public void fence(Connection tx, String subject, long generation) throws SQLException {
-    fence(tx, Map.of(subject, generation));
-  }
-
-  /** The same for several subjects, with at most one call to the gate. All pass, or none. */
-  public void fence(Connection tx, Map<String, Long> generations) throws SQLException {
-    if (tx.getAutoCommit()) {
-      throw new IllegalStateException(
-          "The connection is in autocommit mode, where no lock would outlast its statement");
-    }
-    List<Claim> claims = claims(generations);
-    Writes.Entry entry = writes.enter(tx, claims, writes.passUnlessLocal(claims));
-    entry.toTally().forEach(claim -> later(new Chore(claim, /* deletesLeftovers= */ false)));
-    // They may be this transaction's own rows, so they are never deleted in it.
-    entry.leftovers().forEach(claim -> later(new Chore(claim, /* deletesLeftovers= */ true)));
-    if (!entry.leftovers().isEmpty()) {
-      throw new UnavailableException(
-          "The reopened subject has rows from before its erasure, which go once this transaction"
-              + " has ended. Call fence before the first write, and try again");
-    }
-  }
-
-  /** Runs the work in a new transaction that is fenced, and commits it. */
   public <R extends @Nullable Object> R write(String subject, long generation, Work<R> work)
       throws SQLException {
     List<Claim> claims = List.of(new Claim(subject, generation));
-    Writes.Pass passed = writes.passUnlessLocal(claims);
+    Writes.Pass passed;
+    try {
+      passed = writes.passUnlessLocal(claims);
+    } catch (Refusals.Unrecorded refusal) {
+      throw refusals.record(refusal, null);
+    }
+    AtomicBoolean worked = new AtomicBoolean();
     Work<R> fenced =
         tx -> {
-          Writes.Entry entry = writes.enter(tx, claims, passed);
-          if (!entry.leftovers().isEmpty()) {
-            throw new Leftovers();
-          }
+          FencedTransaction fence = join(tx);
+          fence.write(claims, passed);
+          worked.set(true);
           R result = work.run(tx);
-          for (Claim claim : entry.toTally()) {
-            rows.tally().take(tx, claim);
-          }
+          fence.check();
           return result;
         };
     for (boolean swept = false; ; swept = true) {
       try {
         return rows.database().write(fenced);
-      } catch (Leftovers found) {
+      } catch (Writes.Leftovers found) {
+        if (worked.get()) {
+          throw found;
+        }
         if (swept) {
           throw new UnavailableException("delete leaves old rows that count finds", found);
         }
@@ -140,6 +128,12 @@ public final class Service implements AutoCloseable {
   public <R> Reading<R> read(String subject, Work<@Nullable R> query) throws SQLException {
     HubGate.Reading judged = isLocal() ? null : hubs.read(Claim.checked(subject));
     return rows.database().read(tx -> read(tx, subject, judged, query));
+  }
+
+  /** The same in the caller's transaction, which has run no statement yet. */
+  public <R> Reading<R> readFirst(Connection tx, String subject, Work<@Nullable R> query)
+      throws SQLException {
+    return read(tx, subject, isLocal() ? null : hubs.read(Claim.checked(subject)), query);
   }
 
   /**
@@ -170,15 +164,10 @@ public final class Service implements AutoCloseable {
     rows.takeTally(new Claim(subject, rows.database().read(tx -> rows.guards().get(tx, subject))));
   }
 
-  /** Ends its threads, once the refusals that are in memory have been saved. */
+  /** Ends its threads. */
   @Override
   public void close() {
-    watcher.shutdownNow();
-    janitor.shutdownNow();
-    if (!saver.isShutdown()) {
-      refusals.keep(List.of());
-      saver.shutdown();
-    }
+    List.of(watcher, asker, courier, janitor).forEach(ExecutorService::shutdownNow);
   }
 
   Rows rows() {
@@ -227,39 +216,32 @@ public final class Service implements AutoCloseable {
         : guarded;
   }
 
-  private static List<Claim> claims(Map<String, Long> generations) {
-    return new TreeMap<>(generations)
-        .entrySet().stream().map(one -> new Claim(one.getKey(), one.getValue())).toList();
-  }
-
   private void look() {
     lookPlanned.set(false);
     try {
-      local.look();
-      if (looks++ % LOOKS_PER_HAND_IN == 0 || refusals.hasNew()) {
-        refusals.handIn();
+      if (unjudged.getAndSet(local.look()) == null) {
+        asker.execute(this::ask);
       }
     } catch (SQLException | RuntimeException e) {
-      LOG.log(Level.DEBUG, "Cannot check the local fence, or hand in refusals", e);
+      LOG.log(Level.DEBUG, "Cannot check the local fence", e);
     }
   }
 
-  /** A chore that is dropped or fails is left to the subject's next write. */
-  private void later(Chore chore) {
-    if (chores.size() < MOST_CHORES && chores.add(chore)) {
-      janitor.execute(
-          () -> {
-            chores.remove(chore);
-            try {
-              if (chore.deletesLeftovers) {
-                rows.deleteLeftovers(chore.claim);
-              } else {
-                rows.takeTally(chore.claim);
-              }
-            } catch (SQLException | RuntimeException e) {
-              LOG.log(Level.DEBUG, "Cannot see to a reopened subject's rows", e);
-            }
-          });
+  private void ask() {
+    try {
+      local.ask(requireNonNull(unjudged.getAndSet(null)));
+    } catch (RuntimeException e) {
+      LOG.log(Level.DEBUG, "No hub says whether it vouches for the database", e);
+    }
+  }
+
+  private void handIn() {
+    try {
+      if (rounds++ % ROUNDS_PER_HAND_IN == 0 || refusals.hasOwn()) {
+        refusals.handIn();
+      }
+    } catch (SQLException | RuntimeException e) {
+      LOG.log(Level.DEBUG, "Cannot hand in the refused writes", e);
     }
   }
 
@@ -270,10 +252,5 @@ public final class Service implements AutoCloseable {
           thread.setDaemon(true);
           return thread;
         });
-  }
-
-  /** Rolls back a write of this class's own, so that old rows can be deleted first. */
-  private static final class Leftovers extends RuntimeException {
-    private static final long serialVersionUID = 1;
   }
 }

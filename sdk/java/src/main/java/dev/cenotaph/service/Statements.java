@@ -41,6 +41,20 @@ final class Statements {
     return tables;
   }
 
+  /** The tables that are read with all their history, by their names alone. */
+  Set<String> historiesRead() {
+    Set<String> tables = new TreeSet<>();
+    for (String statement : heard) {
+      List<String> words = words(statement);
+      for (int at = 1; at < words.size() - 2; at++) {
+        if (words.subList(at, at + 3).equals(List.of("for", "system_time", "all"))) {
+          tables.add(name(words.get(at - 1)));
+        }
+      }
+    }
+    return tables;
+  }
+
   static Set<String> tablesIn(String statement) {
     Set<String> tables = new TreeSet<>();
     addTables(words(statement), tables);

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 record Tally(Guards guards, Tables<Connection> tables) {
   private static final long NO_TALLY = 1;
   private static final long NO_ROWS = 2;
+  private static final int LOOKS = 3;
   private static final int ROW_BITS = 32;
   private static final int DIGEST_MASK = (1 << 20) - 1;
 
@@ -26,13 +27,20 @@ record Tally(Guards guards, Tables<Connection> tables) {
     return new UnavailableException(UNEXPLAINED);
   }
 
+  /** Without a snapshot, a write may commit between the two reads. So an excess must repeat. */
   boolean isExceeded(Connection tx, Claim claim) throws SQLException {
     long tally = claim.generation() == Claim.FIRST ? NO_TALLY : guards.get(tx, key(claim));
-    if (tally == NO_TALLY) {
-      return false;
+    for (int look = 0; look < LOOKS && tally != NO_TALLY; look++) {
+      long now = present(tx, claim.subject());
+      if (now <= tally || now >> ROW_BITS != tally >> ROW_BITS) {
+        return false;
+      }
+      if (guards.get(tx, key(claim)) != tally) {
+        // That write has made this check under the guard's lock.
+        return false;
+      }
     }
-    long now = present(tx, claim.subject());
-    return now > tally && now >> ROW_BITS == tally >> ROW_BITS;
+    return tally != NO_TALLY;
   }
 
   /** The transaction holds the subject's guard, as it does for {@link #drop}. */
@@ -40,6 +48,7 @@ record Tally(Guards guards, Tables<Connection> tables) {
     guards.put(tx, key(claim), present(tx, claim.subject()));
   }
 
+  /** For the length of a write, whose own rows would exceed it, or for good in a weaker store. */
   void drop(Connection tx, Claim claim) throws SQLException {
     guards.put(tx, key(claim), NO_TALLY);
   }

@@ -1,7 +1,7 @@
 package dev.cenotaph.service;
 
 /** The read or write cannot be judged now. It may be tried again in a new transaction. */
-public final class UnavailableException extends RuntimeException {
+public sealed class UnavailableException extends RuntimeException permits Writes.Leftovers {
   private static final long serialVersionUID = 1;
 
   UnavailableException(String message) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.spring;
 
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.PlatformTransactionManager;
 import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.service.AppFile;
 import dev.cenotaph.service.Endpoint;
@@ -47,8 +49,10 @@ public class CenotaphAutoConfiguration {
   }
 
   @Bean
-  Fence cenotaphFence(Service service, DataSource source) {
-    return new Fence(service, source);
+  Fence cenotaphFence(
+      Service service, DataSource source, ObjectProvider<PlatformTransactionManager> managers) {
+    return new Fence(
+        service, source, managers.getIfUnique(() -> new JdbcTransactionManager(source)));
   }
 
   /** It checks the hubs' token itself, and comes before the application's own security. */

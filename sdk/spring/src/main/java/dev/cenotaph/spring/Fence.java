@@ -1,5 +1,15 @@
 package dev.cenotaph.spring;
 
+import dev.cenotaph.service.FencedTransaction;
+import java.util.Optional;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.ConfigurableTransactionManager;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.support.TransactionTemplate;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.service.Reading;
@@ -29,13 +39,27 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 public final class Fence {
   private final Service service;
   private final DataSource source;
+  private final PlatformTransactionManager manager;
   private final JdbcTemplate jdbc;
 
-  /** The source must be the one that the service and the transaction manager have. */
+  /** The thread's innermost fenced transaction. An inner one may have suspended it. */
+  @SuppressWarnings("ThreadLocalUsage") // Each fence has its own database.
+  private final ThreadLocal<@Nullable Joined> innermost = new ThreadLocal<>();
+
+  /** For an app that uses JDBC alone. */
   public Fence(Service service, DataSource source) {
+    this(service, source, new JdbcTransactionManager(source));
+  }
+
+  /** The source must be the one that the service and the transaction manager have. */
+  public Fence(Service service, DataSource source, PlatformTransactionManager manager) {
     this.service = service;
     this.source = source;
+    this.manager = manager;
     jdbc = new JdbcTemplate(source);
+    if (manager instanceof ConfigurableTransactionManager configurable) {
+      configurable.addListener(new AfterTheCallbacks());
+    }
   }
 
   /** Whether this process now goes by its database's guards, and needs no hub. */
@@ -54,7 +78,8 @@ public final class Fence {
 
   /**
    * Lets the transaction write these subjects' rows, at these generations. Call it before the first
-   * such write. If it throws, the transaction cannot commit, even if the exception is caught.
+   * such write. If it throws, the transaction cannot commit, even if the exception is caught. The
+   * commit checks again, and throws in the same way if an erasure has passed meanwhile.
    *
    * @throws RefusedException if a subject is erased, or has another generation
    * @throws UnavailableException if that cannot be told
@@ -65,35 +90,125 @@ public final class Fence {
       throw new IllegalStateException(
           "A fenced write needs a transaction on the service's database. Add @Transactional");
     }
-    try {
-      jdbc.execute(
-          (ConnectionCallback<Boolean>)
-              tx -> {
-                service.fence(tx, generations);
-                return true;
-              });
-    } catch (RuntimeException e) {
-      // The transaction may already have written the subject's rows.
-      TransactionSynchronizationManager.registerSynchronization(
-          new TransactionSynchronization() {
-            @Override
-            public void beforeCommit(boolean readOnly) {
-              throw e;
-            }
-          });
-      throw e;
-    }
+    Joined joined = present().orElseGet(this::join);
+    joined.checked = false;
+    onConnection(
+        tx -> {
+          joined.fenced.write(generations);
+          return true;
+        });
   }
 
   /** Runs a query of the subject's rows, unless they must stay hidden. It needs no transaction. */
   public <R> Reading<R> read(String subject, Supplier<@Nullable R> query) {
-    // The connection is back in the pool before the query, which may need one of its own.
+    if (TransactionSynchronizationManager.isActualTransactionActive()) {
+      return onConnection(tx -> service.read(tx, subject, same -> query.get()));
+    }
+    // With JPA's open-in-view, the request has a connection that only a transaction can reach. A
+    // read-only one flushes none of its entities.
+    boolean inView = !TransactionSynchronizationManager.getResourceMap().isEmpty();
     Reading<Boolean> allowed =
-        requireNonNull(
-            jdbc.execute(
-                (ConnectionCallback<Reading<Boolean>>)
-                    tx -> service.read(tx, subject, same -> true)));
-    return new Reading<>(
-        allowed.generation(), allowed.erased(), allowed.value() == null ? null : query.get());
+        inView
+            ? inTransaction(/* readOnly= */ true, tx -> service.readFirst(tx, subject, same -> true))
+            : onConnection(tx -> service.read(tx, subject, same -> true));
+    if (allowed.value() == null) {
+      return new Reading<>(allowed.generation(), allowed.erased(), null);
+    }
+    // A replica that is behind may have a reopened subject's erased rows, so the guard and the rows
+    // come from one transaction. Any other query may go where it likes.
+    return allowed.generation() == 1
+        ? new Reading<>(1, false, query.get())
+        : inTransaction(inView, tx -> service.readFirst(tx, subject, same -> query.get()));
+  }
+
+  private <T> T onConnection(ConnectionCallback<T> work) {
+    return requireNonNull(jdbc.execute(work));
+  }
+
+  private <T> T inTransaction(boolean readOnly, ConnectionCallback<T> work) {
+    TransactionTemplate template = new TransactionTemplate(manager);
+    template.setReadOnly(readOnly);
+    return requireNonNull(template.execute(status -> onConnection(work)));
+  }
+
+  private Optional<Joined> present() {
+    return Optional.ofNullable(innermost.get()).filter(joined -> !joined.suspended);
+  }
+
+  private Joined join() {
+    Joined outer = innermost.get();
+    Joined joined =
+        new Joined(
+            onConnection(tx -> outer == null ? service.join(tx) : outer.fenced.inner(tx)), outer);
+    TransactionSynchronizationManager.registerSynchronization(joined);
+    innermost.set(joined);
+    return joined;
+  }
+
+  /** Makes the last check of one Spring transaction. */
+  private final class Joined implements TransactionSynchronization {
+    final FencedTransaction fenced;
+    final @Nullable Joined outer;
+    boolean suspended;
+    boolean checked;
+
+    Joined(FencedTransaction fenced, @Nullable Joined outer) {
+      this.fenced = fenced;
+      this.outer = outer;
+    }
+
+    @Override
+    public void suspend() {
+      suspended = true;
+    }
+
+    @Override
+    public void resume() {
+      suspended = false;
+    }
+
+    @Override
+    public void beforeCommit(boolean readOnly) {
+      if (fenced.countsRows()) {
+        TransactionTemplate same = new TransactionTemplate(manager);
+        same.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+        same.executeWithoutResult(TransactionStatus::flush);
+      }
+      onConnection(
+          tx -> {
+            fenced.check();
+            return true;
+          });
+      checked = true;
+    }
+
+    @Override
+    public void afterCommit() {
+      end();
+    }
+
+    @Override
+    public void afterCompletion(int status) {
+      end();
+    }
+
+    private void end() {
+      if (outer == null) {
+        innermost.remove();
+      } else {
+        innermost.set(outer);
+      }
+    }
+  }
+
+  /** The app's own callbacks may fence or write after {@link Joined#beforeCommit} has run. */
+  private final class AfterTheCallbacks implements TransactionExecutionListener {
+    @Override
+    public void beforeCommit(TransactionExecution transaction) {
+      present()
+          .filter(joined -> transaction.isNewTransaction())
+          .filter(joined -> !joined.checked || joined.fenced.countsRows())
+          .ifPresent(joined -> joined.beforeCommit(transaction.isReadOnly()));
+    }
   }
 }
