@@ -1462,6 +1462,7 @@ paths:
                 properties:
                   vouched: {type: boolean}
                   needs: {type: [integer, "null"]}
+                  server: {type: [string, "null"], description: "The only database server that may be trusted, if the hubs know its name"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/gate:
     post:
@@ -2651,7 +2652,7 @@ components:
       required: [kind, name, detail, may_hold_erased_rows]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, damaged_rows, disk_full, failed_call, not_covered]}
+        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, damaged_rows, disk_full, failed_call, not_covered, server_changed]}
         name: {type: string}
         detail: {type: string}
         may_hold_erased_rows: {type: boolean}

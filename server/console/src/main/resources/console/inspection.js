@@ -11,11 +11,13 @@ const ONLY_ALERTS = [
   "writes_lost",
   "damaged_rows",
   "disk_full",
+  "server_changed",
 ];
 
 const stopsErasures = ({ kind }) => !ONLY_ALERTS.includes(kind);
 
 function effect(fault) {
+  if (fault.kind === "server_changed") return "New ones are not acknowledged";
   if (!stopsErasures(fault)) return "Not held up";
   return fault.may_hold_erased_rows ? "All are partial" : "New ones stay partial";
 }

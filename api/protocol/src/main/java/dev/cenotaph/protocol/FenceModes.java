@@ -19,6 +19,13 @@ public final class FenceModes {
     return Math.max(FIRST_EPOCH, fence.getEpoch());
   }
 
+  /** Why a store cannot have a local fence, and the way on. */
+  public static String guardAhead(String erasure) {
+    return ("The subject of erasure %s has a guard from a reopening that a recovery has forgotten."
+            + " The fence must be gate until that subject has been reopened, and if need be erased again")
+        .formatted(erasure);
+  }
+
   /** As the API spells it. A change takes effect once the service's database has it. */
   public static String text(LocalFence fence) {
     if (isLocal(fence.getEpoch())) {

@@ -42,6 +42,7 @@ public final class StoreFaults {
         && kind != StoreFault.Kind.NOT_FOLLOWING
         && kind != StoreFault.Kind.WRITES_LOST
         && kind != StoreFault.Kind.DAMAGED_ROWS
+        && kind != StoreFault.Kind.SERVER_CHANGED
         && kind != StoreFault.Kind.DISK_FULL;
   }
 

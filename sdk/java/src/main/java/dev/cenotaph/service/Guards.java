@@ -112,7 +112,8 @@ final class Guards {
   }
 
   Standing standing(Connection tx, String subject) throws SQLException {
-    String sql = "SELECT (%s), %s, %s, %s".formatted(ONE, THE_EPOCH, THE_GUARDED, dialect.process());
+    String sql =
+        "SELECT (%s), %s, %s, %s".formatted(ONE, THE_EPOCH, THE_GUARDED, dialect.process());
     return Database.query(tx, Standing::of, sql, subject).get(0);
   }
 

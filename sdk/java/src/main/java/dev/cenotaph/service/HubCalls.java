@@ -51,11 +51,16 @@ final class HubCalls {
           ofNullable(look.server()).ifPresent(name -> local.put("server", name));
           return Answer.ok(
               Map.of(
-                  "protocol", 1,
-                  "level", "fenced",
-                  "mark", saved.get(0),
-                  "progress", saved.get(1),
-                  "local", local));
+                  "protocol",
+                  1,
+                  "level",
+                  "fenced",
+                  "mark",
+                  saved.get(0),
+                  "progress",
+                  saved.get(1),
+                  "local",
+                  local));
         });
   }
 

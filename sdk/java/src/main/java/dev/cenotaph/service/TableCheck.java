@@ -1,11 +1,11 @@
 package dev.cenotaph.service;
 
-import java.util.Objects;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -73,7 +73,8 @@ final class TableCheck {
   /** Whether this may be such a failure. */
   static boolean isDenial(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .anyMatch(e -> e instanceof SQLException sql && INSUFFICIENT_PRIVILEGE.equals(sql.getSQLState()));
+        .anyMatch(
+            e -> e instanceof SQLException sql && INSUFFICIENT_PRIVILEGE.equals(sql.getSQLState()));
   }
 
   /** The tables that may have caused it. */

@@ -1,18 +1,18 @@
 package dev.cenotaph.service;
 
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.gate.HubGate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +136,8 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
     List<Claim> doubted = new ArrayList<>();
     for (Hold hold : holds) {
       Claim claim = hold.claim;
-      Guards.Beside beside = hold.trust == null ? Guards.Beside.NOTHING : Guards.Beside.BOTH_NUMBERS;
+      Guards.Beside beside =
+          hold.trust == null ? Guards.Beside.NOTHING : Guards.Beside.BOTH_NUMBERS;
       Guards.Standing now = lock(tx, claim, hold.shared, beside).now();
       if (now.guard() > claim.generation()) {
         overtaken.put(claim, now.guard());

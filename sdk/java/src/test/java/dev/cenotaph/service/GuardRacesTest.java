@@ -94,7 +94,7 @@ class GuardRacesTest {
                                       CompletableFuture.supplyAsync(() -> erase(shop, subject))
                                           .join())
                                   .isTrue();
-                              shop.service.fence(tx, subject, 1);
+                              shop.service.join(tx).write(subject, 1);
                               return true;
                             }))
             .matches(e -> e instanceof RefusedException || isConflict(e));
@@ -116,7 +116,7 @@ class GuardRacesTest {
         tx.setAutoCommit(false);
         begin(tx, level);
         tx.setNetworkTimeout(Runnable::run, 30_000);
-        shop.service.fence(tx, Map.of("busy", 1L, "new" + tx.hashCode(), 1L));
+        shop.service.join(tx).write(Map.of("busy", 1L, "new" + tx.hashCode(), 1L));
       }
 
       assertThat(shop.erase(0, "other")).isTrue();
@@ -224,8 +224,10 @@ class GuardRacesTest {
                 tx -> {
                   begin(tx, level);
                   begun.countDown();
-                  shop.service.fence(tx, subject, 1);
+                  FencedTransaction fenced = shop.service.join(tx);
+                  fenced.write(subject, 1);
                   shop.fill(tx, subject);
+                  fenced.check();
                   return true;
                 });
       } catch (RefusedException e) {

@@ -21,7 +21,7 @@ class ServiceTest {
 
   @ParameterizedTest
   @EnumSource
-  void aWriteCostsOneStatement(Server server) throws Exception {
+  void aWriteCostsOneStatementAndItsLastCheckAnother(Server server) throws Exception {
     try (OpenGate gate = new OpenGate();
         Shop shop = new Shop(server, gate.port());
         Connection tx = shop.pool.getConnection()) {
@@ -39,13 +39,14 @@ class ServiceTest {
       tx.setAutoCommit(false);
       List<Integer> costs = new ArrayList<>();
       for (int i = 0; i < 4; i++) {
-        shop.service.fence(counted, "ann", 1);
-        tx.commit();
+        FencedTransaction fenced = shop.service.join(counted);
+        fenced.write("ann", 1);
+        fenced.commit();
         costs.add(statements.getAndSet(0));
       }
 
       assertThat(costs)
-          .isEqualTo(server == Server.POSTGRESQL ? List.of(1, 1, 1, 1) : List.of(2, 2, 1, 1));
+          .isEqualTo(server == Server.POSTGRESQL ? List.of(2, 2, 2, 2) : List.of(4, 2, 2, 2));
     }
   }
 
@@ -92,8 +93,7 @@ class ServiceTest {
     try (OpenGate gate = new OpenGate();
         Shop shop = new Shop(Server.POSTGRESQL, gate.port());
         Connection connection = shop.pool.getConnection()) {
-      assertThatThrownBy(() -> shop.service.fence(connection, "ann", 1))
-          .hasMessageContaining("autocommit");
+      assertThatThrownBy(() -> shop.service.join(connection)).hasMessageContaining("autocommit");
       assertThatThrownBy(() -> shop.write(Guards.EPOCH, 1)).hasMessageContaining("no space");
       assertThatThrownBy(() -> shop.shown("")).hasMessageContaining("no space");
       assertThat(shop.call("count", Map.of("subjects", List.of(7))).path("http").asInt())
@@ -118,12 +118,6 @@ class ServiceTest {
       assertThat(shop.shown("ann")).isEqualTo(2);
       assertThatThrownBy(() -> shop.write("ann", 1)).hasMessageEndingWith("stale_generation");
 
-      String tallies =
-          "SELECT 1 FROM cenotaph_guard WHERE subject LIKE 'rows %' AND generation > 1";
-      await()
-          .atMost(PATIENCE)
-          .until(
-              () -> !shop.database().read(tx -> Database.query(tx, row -> 1, tallies)).isEmpty());
       shop.execute("INSERT INTO notes VALUES ('restored', 'ann')");
       assertThatThrownBy(() -> shop.shown("ann")).hasMessageContaining("acceptRows");
       assertThatThrownBy(() -> shop.write("ann", 3)).hasMessageContaining("acceptRows");

@@ -149,8 +149,10 @@ class Shop implements Tables<Connection>, Kept.Expiry<Connection>, TestRoutes, A
     database()
         .write(
             tx -> {
-              service.fence(tx, subject, generation);
+              FencedTransaction fenced = service.join(tx);
+              fenced.write(subject, generation);
               fill(tx, subject);
+              fenced.check();
               return true;
             });
   }

@@ -1,7 +1,5 @@
 package dev.cenotaph.spring;
 
-import org.springframework.jdbc.support.JdbcTransactionManager;
-import org.springframework.transaction.PlatformTransactionManager;
 import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.service.AppFile;
 import dev.cenotaph.service.Endpoint;
@@ -25,6 +23,8 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.Ordered;
 import org.springframework.jdbc.core.simple.JdbcClient;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.PlatformTransactionManager;
 
 /** Joins an application that has a bean of {@code Tables<JdbcClient>}. */
 @AutoConfiguration

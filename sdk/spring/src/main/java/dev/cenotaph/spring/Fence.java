@@ -1,7 +1,19 @@
 package dev.cenotaph.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.service.FencedTransaction;
+import dev.cenotaph.service.Reading;
+import dev.cenotaph.service.RefusedException;
+import dev.cenotaph.service.Service;
+import dev.cenotaph.service.UnavailableException;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.jdbc.core.ConnectionCallback;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.transaction.ConfigurableTransactionManager;
 import org.springframework.transaction.PlatformTransactionManager;
@@ -9,21 +21,9 @@ import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
 import org.springframework.transaction.TransactionStatus;
-import org.springframework.transaction.support.TransactionTemplate;
-import static java.util.Objects.requireNonNull;
-
-import dev.cenotaph.service.Reading;
-import dev.cenotaph.service.RefusedException;
-import dev.cenotaph.service.Service;
-import dev.cenotaph.service.UnavailableException;
-import java.util.Map;
-import java.util.function.Supplier;
-import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
-import org.springframework.jdbc.core.ConnectionCallback;
-import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /**
  * Fences the present Spring transaction. Any thread may use it.
@@ -42,9 +42,9 @@ public final class Fence {
   private final PlatformTransactionManager manager;
   private final JdbcTemplate jdbc;
 
-  /** The thread's innermost fenced transaction. An inner one may have suspended it. */
+  /** The fenced transaction that waits, on this thread, for an inner one to end. */
   @SuppressWarnings("ThreadLocalUsage") // Each fence has its own database.
-  private final ThreadLocal<@Nullable Joined> innermost = new ThreadLocal<>();
+  private final ThreadLocal<@Nullable Joined> suspended = new ThreadLocal<>();
 
   /** For an app that uses JDBC alone. */
   public Fence(Service service, DataSource source) {
@@ -109,7 +109,8 @@ public final class Fence {
     boolean inView = !TransactionSynchronizationManager.getResourceMap().isEmpty();
     Reading<Boolean> allowed =
         inView
-            ? inTransaction(/* readOnly= */ true, tx -> service.readFirst(tx, subject, same -> true))
+            ? inTransaction(
+                /* readOnly= */ true, tx -> service.readFirst(tx, subject, same -> true))
             : onConnection(tx -> service.read(tx, subject, same -> true));
     if (allowed.value() == null) {
       return new Reading<>(allowed.generation(), allowed.erased(), null);
@@ -132,16 +133,18 @@ public final class Fence {
   }
 
   private Optional<Joined> present() {
-    return Optional.ofNullable(innermost.get()).filter(joined -> !joined.suspended);
+    return TransactionSynchronizationManager.getSynchronizations().stream()
+        .filter(one -> one instanceof Joined joined && joined.isOf(this))
+        .map(Joined.class::cast)
+        .findFirst();
   }
 
   private Joined join() {
-    Joined outer = innermost.get();
+    Joined outer = suspended.get();
     Joined joined =
         new Joined(
             onConnection(tx -> outer == null ? service.join(tx) : outer.fenced.inner(tx)), outer);
     TransactionSynchronizationManager.registerSynchronization(joined);
-    innermost.set(joined);
     return joined;
   }
 
@@ -149,7 +152,7 @@ public final class Fence {
   private final class Joined implements TransactionSynchronization {
     final FencedTransaction fenced;
     final @Nullable Joined outer;
-    boolean suspended;
+    boolean ending;
     boolean checked;
 
     Joined(FencedTransaction fenced, @Nullable Joined outer) {
@@ -157,14 +160,20 @@ public final class Fence {
       this.outer = outer;
     }
 
+    boolean isOf(Fence fence) {
+      return fence.equals(Fence.this);
+    }
+
     @Override
     public void suspend() {
-      suspended = true;
+      if (!ending) {
+        suspended.set(this);
+      }
     }
 
     @Override
     public void resume() {
-      suspended = false;
+      suspended.set(outer);
     }
 
     @Override
@@ -183,21 +192,8 @@ public final class Fence {
     }
 
     @Override
-    public void afterCommit() {
-      end();
-    }
-
-    @Override
-    public void afterCompletion(int status) {
-      end();
-    }
-
-    private void end() {
-      if (outer == null) {
-        innermost.remove();
-      } else {
-        innermost.set(outer);
-      }
+    public void beforeCompletion() {
+      ending = true;
     }
   }
 
@@ -205,8 +201,11 @@ public final class Fence {
   private final class AfterTheCallbacks implements TransactionExecutionListener {
     @Override
     public void beforeCommit(TransactionExecution transaction) {
+      if (!transaction.isNewTransaction()
+          || !TransactionSynchronizationManager.isSynchronizationActive()) {
+        return;
+      }
       present()
-          .filter(joined -> transaction.isNewTransaction())
           .filter(joined -> !joined.checked || joined.fenced.countsRows())
           .ifPresent(joined -> joined.beforeCommit(transaction.isReadOnly()));
     }

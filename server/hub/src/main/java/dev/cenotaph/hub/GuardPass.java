@@ -7,8 +7,14 @@ import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.LocalFence;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sets every erased subject's guard in a service with a local fence, in the order of the fence log,
@@ -16,6 +22,11 @@ import java.util.Optional;
  * step runs at a time.
  */
 final class GuardPass {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardPass.class);
+
+  /** For what another try at once would not mend. */
+  private static final long AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** Does what must precede these subjects' guards. */
   interface Preparation {
     void before(List<Erased> subjects) throws StoreFailure;
@@ -33,6 +44,16 @@ final class GuardPass {
 
   private volatile long epochSeen;
 
+  /** Guards that may be from a reopening that a recovery has forgotten. */
+  private final Map<Erased, Long> high = new ConcurrentHashMap<>();
+
+  /** The first erasure whose guard is, or 0. The pass stops before it. */
+  private volatile long ahead;
+
+  private volatile long steppedAt = System.nanoTime();
+  private long epochDueAt = System.nanoTime();
+  private boolean caughtUp;
+
   GuardPass(Sweeper.Setting setting, MarkedStore store, Preparation preparation) {
     this.setting = setting;
     this.store = store;
@@ -47,9 +68,46 @@ final class GuardPass {
     if (!inUse && epoch <= FenceModes.epoch(order)) {
       return false;
     }
-    return !order.equals(followed)
-        || epoch != epochSeen
-        || (inUse && !atTheGate(order) && through < setting.horizon().getAsLong());
+    if (!order.equals(followed) || epoch != epochSeen) {
+      return true;
+    }
+    boolean guarding = inUse && !atTheGate(order);
+    if (guarding && ahead == 0 && (through < setting.horizon().getAsLong() || !high.isEmpty())) {
+      return true;
+    }
+    // The authority notes a server's name only from feature level 7.
+    boolean unnamed = order.getServer().isEmpty() && !store.server().isEmpty();
+    boolean unfinished = (guarding && (ahead != 0 || unnamed)) || lacksEpoch(order);
+    return unfinished && System.nanoTime() - steppedAt >= AGAIN_NANOS;
+  }
+
+  /** Takes note of a guard that the store has shown. Any thread may call. */
+  void note(Erased erasure, long guard) {
+    if (isAhead(erasure, guard)) {
+      high.put(erasure, guard);
+    }
+  }
+
+  /** It never blocks. */
+  List<StoreFault> faults() {
+    LocalFence order = order();
+    if (order.getNewServer().isEmpty()) {
+      return List.of();
+    }
+    String command =
+        "cenotaph store fence %s %s"
+            .formatted(
+                setting.listed().get().getName(),
+                FenceModes.isLocal(order.getEpoch()) ? "local" : "gate");
+    return List.of(
+        StoreFault.newBuilder()
+            .setKind(StoreFault.Kind.SERVER_CHANGED)
+            .setName("(" + command + ")")
+            .setDetail(
+                "The service's database is on another server, so no new erasure is acknowledged."
+                    + " Once no process of the service can reach the old one, run: "
+                    + command)
+            .build());
   }
 
   /**
@@ -66,21 +124,17 @@ final class GuardPass {
     LocalFence order = order();
     long wanted = FenceModes.epoch(order);
     long horizon = setting.horizon().getAsLong();
-    if (epoch() != 0 && epoch() < wanted) {
-      // With no targets, since MySQL's writers lock the epoch after their guards.
-      store.guard(List.of(), numbers(wanted, through));
-      store.check();
-      if (epoch() < wanted) {
-        throw new StoreFailure("the store does not keep the epoch that it is given");
-      }
+    if (lacksEpoch(order) && System.nanoTime() - epochDueAt >= 0) {
+      saveEpoch(order);
     }
-    if (epoch() <= wanted && !atTheGate(order) && through < horizon) {
-      guardThrough(Math.min(horizon, through + setting.opener().open().can().batch()), wanted);
+    if (epoch() <= wanted && !atTheGate(order)) {
+      advance(horizon, epoch() == 0 ? wanted : epoch(), barrier);
     }
     followed = order;
     epochSeen = epoch();
+    steppedAt = System.nanoTime();
     // Acknowledgements begin to wait with the first report, so that comes after the backlog.
-    if (!order.hasAwaitedFrom() && epochSeen <= wanted && through < horizon) {
+    if (!order.hasAwaitedFrom() && epochSeen <= wanted && through < horizon && ahead == 0) {
       return Optional.empty();
     }
     return Optional.of(
@@ -88,7 +142,77 @@ final class GuardPass {
             .setName(setting.listed().get().getName())
             .setEpoch(epochSeen)
             .setThrough(setting.fences().headAt(through))
+            .setServer(store.server())
+            .setGuardAhead(ahead)
             .build());
+  }
+
+  private boolean lacksEpoch(LocalFence order) {
+    return epoch() != 0 && epoch() < FenceModes.epoch(order);
+  }
+
+  /** In MySQL it waits for every open write of a local fence, so the guards do not wait for it. */
+  private void saveEpoch(LocalFence order) throws StoreFailure {
+    try {
+      // With no targets, since MySQL's writers lock the epoch after their guards.
+      store.guard(List.of(), numbers(FenceModes.epoch(order), through));
+    } catch (StoreFailure e) {
+      // In the first epoch no writer locks it, and the server has shown no name yet.
+      if (epoch() == FenceModes.FIRST_EPOCH || !store.held()) {
+        throw e;
+      }
+      LOG.warn(
+          "Cannot yet change the fence of {}: {}",
+          setting.listed().get().getName(),
+          e.getMessage());
+      epochDueAt = System.nanoTime() + AGAIN_NANOS;
+      return;
+    }
+    store.check();
+    if (lacksEpoch(order)) {
+      throw new StoreFailure("the store does not keep the epoch that it is given");
+    }
+  }
+
+  private void advance(long horizon, long epoch, Runnable barrier) throws StoreFailure {
+    lookForGuardsAhead(barrier);
+    long last = through;
+    if (ahead == 0 && through < horizon) {
+      last = Math.min(horizon, through + setting.opener().open().can().batch());
+      // After a recovery, no process may be vouched for before these guards have been looked at.
+      guard(erasedThrough(last), epoch, caughtUp ? last : through);
+      lookForGuardsAhead(barrier);
+    }
+    long reached = ahead == 0 ? last : Math.min(through, ahead - 1);
+    if (reached != through) {
+      guard(List.of(), epoch, reached);
+    }
+    caughtUp |= through >= horizon;
+  }
+
+  private void lookForGuardsAhead(Runnable barrier) {
+    Map<Erased, Long> suspects = Map.copyOf(high);
+    if (!suspects.isEmpty()) {
+      barrier.run();
+      high.entrySet().removeIf(one -> !isAhead(one.getKey(), one.getValue()));
+    }
+    long first =
+        suspects.keySet().stream()
+            .filter(high::containsKey)
+            .mapToLong(Erased::position)
+            .min()
+            .orElse(0);
+    if (first != 0 && first != ahead) {
+      LOG.warn("In {}: {}", setting.listed().get().getName(), FenceModes.guardAhead("" + first));
+    }
+    ahead = first;
+  }
+
+  /** A local fence takes an odd guard for a live subject. */
+  private boolean isAhead(Erased erasure, long guard) {
+    return !Generations.isTombstone(guard)
+        && guard > erasure.tombstone()
+        && guard > setting.fences().generation(erasure.subject());
   }
 
   /** Whether the database has the change to the gate, so that no process goes by its guards. */
@@ -97,19 +221,25 @@ final class GuardPass {
         && Math.max(FenceModes.FIRST_EPOCH, epoch()) == FenceModes.epoch(order);
   }
 
-  private void guardThrough(long last, long epoch) throws StoreFailure {
-    List<Erased> subjects =
-        setting.standing(
-            setting.fences().read(through + 1, last).stream()
-                .filter(fence -> Generations.isTombstone(fence.getGeneration()))
-                .map(Fence::getSubject));
+  private List<Erased> erasedThrough(long last) {
+    return setting.standing(
+        setting.fences().read(through + 1, last).stream()
+            .filter(fence -> Generations.isTombstone(fence.getGeneration()))
+            .map(Fence::getSubject));
+  }
+
+  private void guard(List<Erased> subjects, long epoch, long reached) throws StoreFailure {
     preparation.before(subjects);
-    store.guard(
-        subjects.stream()
-            .map(one -> new GuardedStore.Target(one.subject(), one.tombstone()))
-            .toList(),
-        numbers(epoch, last));
-    through = last;
+    List<GuardedStore.Removal> results =
+        store.guard(
+            subjects.stream()
+                .map(one -> new GuardedStore.Target(one.subject(), one.tombstone()))
+                .toList(),
+            numbers(epoch, reached));
+    for (int i = 0; i < subjects.size(); i++) {
+      note(subjects.get(i), results.get(i).guard());
+    }
+    through = reached;
   }
 
   private GuardedStore.Local numbers(long epoch, long position) {

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One incarnation's hold on a store. Every change replaces the store's mark with a new random one,
  * and fails unless the mark was the last that this incarnation set. Any other mark ends the hold
- * for good, since the store has been restored or another hub has it. Thread-safe.
+ * for good, since the store has been restored or another hub has it. So does another server, or
+ * guards that have come another distance, since a restore may load them before the mark.
+ * Thread-safe.
  */
 final class MarkedStore {
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -41,6 +43,11 @@ final class MarkedStore {
   private volatile GuardedStore.@Nullable Local shown;
 
   private GuardedStore.@Nullable Local local;
+
+  /** Null until the store has shown them. */
+  private volatile @Nullable String server;
+
+  private @Nullable Long guarded;
 
   /** The last call, if its outcome is unknown. */
   private GuardedStore.@Nullable Erase doubtful;
@@ -83,7 +90,15 @@ final class MarkedStore {
   }
 
   private boolean shows(GuardedStore.State found, String wantedMark, String wantedProgress) {
-    shown = found.local();
+    GuardedStore.Local now = found.local();
+    shown = now;
+    if (now != null) {
+      server = server == null ? now.server() : server;
+      guarded = requireNonNullElse(guarded, now.guarded());
+      if (guarded != now.guarded() || (now.server() != null && !now.server().equals(server))) {
+        return false;
+      }
+    }
     return found.mark().equals(wantedMark) && found.progress().equals(wantedProgress);
   }
 
@@ -92,13 +107,15 @@ final class MarkedStore {
     return Optional.ofNullable(shown);
   }
 
-  /**
-   * Sets guards and deletes nothing. Later calls repeat the numbers, since a process with an older
-   * library sets the guards and ignores them.
-   */
-  synchronized void guard(List<GuardedStore.Target> targets, GuardedStore.Local numbers)
-      throws StoreFailure {
-    send(null, 0, targets, numbers);
+  /** The name of the server that has this incarnation's guards, or empty if it has shown none. */
+  String server() {
+    return requireNonNullElse(server, "");
+  }
+
+  /** Sets guards and deletes nothing. Later calls repeat the numbers, and so check them. */
+  synchronized List<GuardedStore.Removal> guard(
+      List<GuardedStore.Target> targets, GuardedStore.Local numbers) throws StoreFailure {
+    return send(null, 0, targets, numbers);
   }
 
   /** The count of the {@link Pulse}, which is the first half of each mark. */
@@ -168,6 +185,7 @@ final class MarkedStore {
       check();
     }
     requireHeld();
+    GuardedStore.Local numbers = newLocal == null ? local : newLocal;
     var call =
         new GuardedStore.Erase(
             mark,
@@ -175,7 +193,9 @@ final class MarkedStore {
             requireNonNullElse(newProgress, progress),
             limit,
             targets,
-            newLocal == null ? local : newLocal);
+            numbers == null
+                ? null
+                : new GuardedStore.Local(numbers.epoch(), numbers.guarded(), server, guarded));
     doubtful = call;
     Optional<List<GuardedStore.Removal>> removals =
         opener.open().as(GuardedStore.class).erase(call);
@@ -189,6 +209,9 @@ final class MarkedStore {
     mark = call.mark();
     progress = call.progress();
     local = call.local();
+    if (local != null) {
+      guarded = local.guarded();
+    }
     doubtful = null;
   }
 

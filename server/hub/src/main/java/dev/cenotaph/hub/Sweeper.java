@@ -431,6 +431,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
         throw new StoreFailure(
             "the subject's guard is above any generation that the subject has had");
       }
+      guards.note(batch.get(i), guard);
       List<ReadableStore.Kept> kept = keptOf(batch.get(i), counts.get(i));
       keptRows.counted(batch.get(i).position(), !kept.isEmpty());
       // Nothing says that a reopened subject's kept rows are not its live ones.

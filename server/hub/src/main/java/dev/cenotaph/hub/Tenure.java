@@ -112,8 +112,11 @@ record Tenure(
   }
 
   private static List<StoreFault> faultsOf(Tenant tenant, Sweeper sweeper) {
-    return Stream.concat(
-            faultsOf(tenant).stream(), sweeper.tables().faults(tenant.loop("tables")).stream())
+    return Stream.of(
+            faultsOf(tenant),
+            sweeper.tables().faults(tenant.loop("tables")),
+            sweeper.guards().faults())
+        .flatMap(List::stream)
         .toList();
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.hub;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
@@ -22,8 +23,11 @@ record VouchRoute(GateRoute stores, Gate gate, FenceLog fences) {
   /** {@code needs} is from an earlier answer, if the database's server and epoch are the same. */
   record Request(@Nullable Long epoch, @Nullable Long guarded, @Nullable Long needs) {}
 
-  /** {@code needs} spares a busy cluster's services from chasing the end of the log. */
-  record Answer(boolean vouched, @Nullable Long needs) {}
+  /**
+   * {@code needs} spares a busy cluster's services from chasing the end of the log. The process
+   * itself compares {@code server} with its own.
+   */
+  record Answer(boolean vouched, @Nullable Long needs, @Nullable String server) {}
 
   void addTo(Routes routes) {
     routes.post("/v1/stores/{store}/vouch", this::vouch, Role.WRITER);
@@ -45,10 +49,11 @@ record VouchRoute(GateRoute stores, Gate gate, FenceLog fences) {
   private Answer judge(Tenant tenant, long epoch, long guarded, long atMost) {
     LocalFence order = tenant.listed().getDirectives().getLocalFence();
     if (!FenceModes.isLocal(epoch) || epoch != order.getEpoch() || !order.hasAwaitedFrom()) {
-      return new Answer(false, null);
+      return new Answer(false, null, null);
     }
     long needs = Math.min(atMost, Math.max(fences.position(), order.getAwaitedFrom()));
-    return new Answer(Guarded.position(guarded, fences) >= needs, needs);
+    return new Answer(
+        Guarded.position(guarded, fences) >= needs, needs, Strings.emptyToNull(order.getServer()));
   }
 
   private static long given(@Nullable Long number, String name) {

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.hosting;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Registration;
@@ -52,15 +53,23 @@ public final class GuardLedger {
     LocalFence now = fenceOf(name);
     if (FenceModes.isLocal(now.getEpoch()) != local) {
       set(name, now.toBuilder().setEpoch(FenceModes.epoch(now) + 1));
-      events.add(
-          Events.of("store_fence_set", intent)
-              .setStore(name)
-              .putDetails("fence", local ? "local" : "gate"));
+      events.add(fenceSet(name, local, intent));
+    } else if (!now.getNewServer().isEmpty()) {
+      // The repeat is the operator's word that no process uses the old server.
+      set(name, now.toBuilder().setServer(now.getNewServer()).clearNewServer());
+      events.add(fenceSet(name, local, intent).putDetails("server", now.getNewServer()));
     }
     return Outcome.newBuilder();
   }
 
-  public Outcome.Builder report(GuardReport report, Registry registry) {
+  private static Event.Builder fenceSet(String store, boolean local, Intent intent) {
+    return Events.of("store_fence_set", intent)
+        .setStore(store)
+        .putDetails("fence", local ? "local" : "gate");
+  }
+
+  public Outcome.Builder report(
+      GuardReport report, Registry registry, Events events, Intent intent) {
     Map<String, Long> next = new TreeMap<>(guarded);
     for (GuardReport.Store said : report.getStoresList()) {
       Registration store = registry.store(said.getName());
@@ -71,11 +80,39 @@ public final class GuardLedger {
           && !store.hasRetired()
           && Long.compareUnsigned(head.getPosition(), log.position()) <= 0
           && log.headAt(head.getPosition()).equals(head)) {
-        take(said, next);
+        if (isOfTheServer(said) && !returnsToGate(said, events, intent)) {
+          take(said, next);
+        }
       }
     }
     guarded = ImmutableSortedMap.copyOf(next);
     return Outcome.newBuilder();
+  }
+
+  /** A process that has the old server and no hub cannot tell a failover from an outage. */
+  private boolean isOfTheServer(GuardReport.Store said) {
+    LocalFence.Builder fence = fenceOf(said.getName()).toBuilder();
+    if (!fence.getServer().isEmpty() && !said.getServer().isEmpty()) {
+      boolean same = said.getServer().equals(fence.getServer());
+      set(said.getName(), fence.setNewServer(same ? "" : said.getServer()));
+    }
+    return fence.getNewServer().isEmpty();
+  }
+
+  /** No guard is ever lowered, and this one would let an erased subject pass for a live one. */
+  private boolean returnsToGate(GuardReport.Store said, Events events, Intent intent) {
+    LocalFence now = fenceOf(said.getName());
+    boolean returns =
+        said.getGuardAhead() != 0
+            && FenceModes.isLocal(now.getEpoch())
+            && said.getEpoch() == now.getEpoch();
+    if (returns) {
+      set(said.getName(), now.toBuilder().setEpoch(now.getEpoch() + 1));
+      events.add(
+          fenceSet(said.getName(), /* local= */ false, intent)
+              .putDetails("why", FenceModes.guardAhead(events.erasureId(said.getGuardAhead()))));
+    }
+    return returns;
   }
 
   private void take(GuardReport.Store said, Map<String, Long> next) {
@@ -88,11 +125,14 @@ public final class GuardLedger {
     }
     if (Math.max(FenceModes.FIRST_EPOCH, said.getEpoch()) >= epoch
         && !FenceModes.isLocal(said.getEpoch())) {
-      fence.clearAwaitedFrom();
+      fence.clearAwaitedFrom().clearServer();
       next.remove(store);
     } else if (said.getEpoch() >= epoch && !fence.hasAwaitedFrom()) {
       fence.setAwaitedFrom(log.position());
       next.put(store, said.getEpoch() == epoch ? log.position() : 0);
+    }
+    if (fence.hasAwaitedFrom() && fence.getServer().isEmpty()) {
+      fence.setServer(said.getServer());
     }
     next.computeIfPresent(
         store, (same, before) -> Math.max(before, said.getThrough().getPosition()));
@@ -110,6 +150,9 @@ public final class GuardLedger {
               .putAll(guarded)
               .put(store, 0L)
               .buildOrThrow();
+    }
+    if (heard.hasAwaitedFrom() && fence.getServer().isEmpty()) {
+      fence.setServer(heard.getServer());
     }
     set(store, fence);
   }

@@ -218,9 +218,13 @@ public final class Participants {
     checkArgument(
         report.getStoresList().stream().allMatch(one -> one.getEpoch() >>> 32 == 0),
         "An epoch is out of range");
+    GuardReport.Builder taken = report.toBuilder();
+    if (replica.read(view -> view.controls().level() < Levels.OF_0_7).orElse(false)) {
+      taken.getStoresBuilderList().forEach(store -> store.clearServer().clearGuardAhead());
+    }
     return replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)
         ? CompletableFuture.completedFuture(null)
-        : access.commit(Change.newBuilder().setGuards(report).build());
+        : access.commit(Change.newBuilder().setGuards(taken).build());
   }
 
   public CompletableFuture<LogHead> head() {

@@ -215,7 +215,8 @@ public final class FenceState {
       case ADD_COPIES -> stores.addCopies(change.getAddCopies(), intent);
       case MOVE -> stores.move(change.getMove(), intent);
       case REPORT_PLACE -> stores.reportPlace(change.getReportPlace(), intent);
-      case GUARDS -> guards.report(change.getGuards(), stores.registry());
+      case GUARDS ->
+          guards.report(change.getGuards(), stores.registry(), controls.events(), intent);
       case RELOCATE -> stores.relocate(change.getRelocate(), intent);
       case RETIRE -> stores.retire(change, intent);
       case PURGE -> erasures.purge(change.getPurge(), change.getCountsPurge());

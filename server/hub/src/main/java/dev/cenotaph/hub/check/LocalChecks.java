@@ -2,7 +2,6 @@ package dev.cenotaph.hub.check;
 
 import static dev.cenotaph.hub.check.Deployment.TOMBSTONE;
 import static dev.cenotaph.hub.check.Deployment.require;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -210,8 +209,9 @@ final class LocalChecks {
   private void save() throws StoreFailure {
     target.local = new GuardedStore.Local(epoch, guarded);
     target.send(target.nextCall(0, TOMBSTONE));
+    GuardedStore.Local shown = target.service.state().local();
     require(
-        requireNonNull(target.local).equals(target.service.state().local()),
+        shown != null && shown.epoch() == epoch && shown.guarded() == guarded,
         "/state does not show the local fence's numbers that /erase was given");
   }
 

@@ -18,8 +18,18 @@ public interface GuardedStore extends ReadableStore {
     }
   }
 
-  /** The two numbers that a service keeps for its local fence. Both are 1 at first. */
-  record Local(long epoch, long guarded) {}
+  /**
+   * The two numbers that a service keeps for its local fence. Both are 1 at first.
+   *
+   * @param server the name of the database's server, if it shows one. A call fails on any other.
+   * @param from only in a call, which fails unless {@code guarded} stands there
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Local(long epoch, long guarded, @Nullable String server, @Nullable Long from) {
+    public Local(long epoch, long guarded) {
+      this(epoch, guarded, null, null);
+    }
+  }
 
   /** With {@code expire}, the subject's kept rows that are due go too. */
   record Target(
@@ -44,7 +54,12 @@ public interface GuardedStore extends ReadableStore {
     }
   }
 
-  record Removal(boolean done, long removed) {}
+  /** {@code guard} is where the subject's guard now stands, or 0 if the store does not say. */
+  record Removal(boolean done, long removed, long guard) {
+    public Removal(boolean done, long removed) {
+      this(done, removed, 0);
+    }
+  }
 
   State state() throws StoreFailure;
 

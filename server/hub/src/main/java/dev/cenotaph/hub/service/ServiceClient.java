@@ -38,6 +38,7 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
   private static final int TABLES_NAMED = 5;
   private static final int UNLISTED_TABLES = 422;
   private static final Pattern LABEL = Pattern.compile("\\P{Cc}{1,200}");
+  private static final Pattern SERVER = Pattern.compile("\\P{Cc}{1,400}");
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   public static final Set<Integer> NO_SUCH_CALL = Set.of(404, 405, 501);
@@ -49,7 +50,9 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
     if (state.json().hasNonNull("local")) {
       var numbers = new AnswerFields(state.call(), state.json().get("local"));
       numbers.require(numbers.number("epoch") < Integer.MAX_VALUE, "epoch", "a likely number");
-      local = new Local(numbers.number("epoch"), numbers.number("guarded"));
+      String server = numbers.json().hasNonNull("server") ? numbers.text("server") : null;
+      numbers.require(server == null || SERVER.matcher(server).matches(), "server", "a name");
+      local = new Local(numbers.number("epoch"), numbers.number("guarded"), server, null);
     }
     return new State(state.text("mark"), state.text("progress"), local);
   }
@@ -114,7 +117,8 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
     for (AnswerFields result : AnswerFields.of(answer).results(call.targets().size())) {
       String status = result.text("status");
       result.require(status.equals("done") || status.equals("more"), "status", "done or more");
-      removals.add(new Removal(status.equals("done"), result.number("removed")));
+      long guard = result.json().hasNonNull("guard") ? result.number("guard") : 0;
+      removals.add(new Removal(status.equals("done"), result.number("removed"), guard));
     }
     return Optional.of(removals);
   }

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.Fields;
 import dev.cenotaph.authority.audit.Action;
@@ -12,6 +14,7 @@ import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
@@ -28,6 +31,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreRoutes {
   private static final long MAX_ROWS_PER_S = 1_000_000_000;
+  private static final Duration FOR_THE_GATE = Duration.ofSeconds(3);
 
   private final NodeConfig config;
   private final Authority authority;
@@ -117,9 +122,26 @@ public final class StoreRoutes {
               Action.of("retirement_requested", caller.name())
                   .store(store)
                   .with("reason", reason)));
+      endLocalFence(store, caller);
       Calls.await(authority.retire(store, replicas, caller));
     }
     Bodies.write(context, stores.find(store));
+  }
+
+  /** If the hubs cannot reach the service, its processes stop once they hear that it is retired. */
+  private void endLocalFence(String store, Requester caller) {
+    Stopwatch waited = Stopwatch.createStarted();
+    if (!asksTheGate(store)) {
+      HostingOrder.Builder gate = HostingOrder.newBuilder().setStore(store).setLocalFence(false);
+      Calls.await(authority.controls().change(Control.newBuilder().setHosting(gate), caller));
+    }
+    while (!asksTheGate(store) && waited.elapsed().compareTo(FOR_THE_GATE) < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+    }
+  }
+
+  private boolean asksTheGate(String store) {
+    return requireNonNullElse(stores.find(store).fence(), "gate").equals("gate");
   }
 
   private void register(Context context) throws IOException {
