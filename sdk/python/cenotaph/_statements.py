@@ -46,6 +46,17 @@ def tables_read(statements: Sequence[str]) -> set[str]:
     return {name for statement in set(statements) for name in _read_by(statement.lower())}
 
 
+def histories_read(statements: Sequence[str]) -> set[str]:
+    """The tables that are read with all their history, by their names alone."""
+    found = set()
+    for statement in set(statements):
+        words = list(filter(None, _TOKEN.findall(statement.lower())))
+        for at, word in enumerate(words):
+            if words[at + 1 : at + 4] == ["for", "system_time", "all"]:
+                found.add(word.strip("`"))
+    return found
+
+
 def _subquery_names(words: Sequence[str]) -> Iterator[int]:
     """The place of each name in `name [(columns)] AS [[NOT] MATERIALIZED] (`."""
     bracket = 0

@@ -8,10 +8,10 @@ import enum
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
-from ._statements import tables_read
+from ._statements import histories_read, tables_read
 
 Tx = TypeVar("Tx")
 
@@ -77,11 +77,15 @@ class Cursor(Protocol):
 
 @dataclass(frozen=True)
 class Table:
-    """`visible` says whether a statement finds it by its name alone."""
+    """`visible` says whether a statement finds it by its name alone.
+
+    `unread_part` says what a count has missed, if it is not the whole table.
+    """
 
     schema: str
     name: str
     visible: bool
+    unread_part: str = ""
 
     @property
     def label(self) -> str:
@@ -96,23 +100,28 @@ class Table:
 class Standing:
     """A guard, and what tells whether it may be trusted, from one statement.
 
-    `server` is None on a replica. `started` may drift by one while the server runs.
+    `process` is the server's, or None on a read-only replica. `started` may drift by one.
     """
 
     guard: int
     epoch: int
-    server: str | None
+    guarded: int
+    process: str | None
     started: int
 
     def continues(self, earlier: "Standing") -> bool:
-        same = (self.epoch, self.server) == (earlier.epoch, earlier.server)
-        return same and abs(self.started - earlier.started) <= 1
+        """Whether it is the same server in the same epoch, and has lost no guard."""
+        same = (self.epoch, self.process) == (earlier.epoch, earlier.process)
+        return same and self.guarded >= earlier.guarded and abs(self.started - earlier.started) <= 1
 
 
 # The local fence keeps its two numbers as guards. No subject's id has a space.
 EPOCH = " epoch"
 GUARDED = " guarded"
 _EPOCH = f"(SELECT generation FROM cenotaph_guard WHERE subject = '{EPOCH}')"
+_GUARDED = f"(SELECT generation FROM cenotaph_guard WHERE subject = '{GUARDED}')"
+_INSUFFICIENT_PRIVILEGE = "42501"
+_UNREAD = str(2**63 - 1)
 _MOST_KNOWN_GUARDS = 100_000
 
 _UNANSWERED = (
@@ -139,6 +148,8 @@ class SqlDatabase(Database[Cursor]):
     LOCKING: ClassVar[str] = " FOR UPDATE"
     SERVER: ClassVar[str | None] = None
     """Selects the last two fields of a Standing. Without it there is no local fence."""
+    NAME: ClassVar[str | None] = None
+    """Gives a name that outlasts a restart, and that no replica or promoted standby has."""
 
     def __init__(self, connect: Callable[[], Any]) -> None:
         self._connect = connect
@@ -156,13 +167,19 @@ class SqlDatabase(Database[Cursor]):
                 for statement in self.BEGIN[purpose]:
                     tx.execute(statement)
                 yield tx
-                connection.commit()
+                self._commit(connection)
             except BaseException:
-                connection.rollback()
+                self._roll_back(connection)
                 raise
             finally:
                 for statement in self.END.get(purpose, ()):
                     tx.execute(statement)
+
+    def _commit(self, connection: Any) -> None:
+        connection.commit()
+
+    def _roll_back(self, connection: Any) -> None:
+        connection.rollback()
 
     @contextmanager
     def _connection(self) -> Iterator[Any]:
@@ -190,11 +207,26 @@ class SqlDatabase(Database[Cursor]):
 
     def standing(self, tx: Cursor, subject: str) -> Standing:
         guard = "(SELECT generation FROM cenotaph_guard WHERE subject = ?)"
-        self.run(tx, f"SELECT {guard}, {_EPOCH}, {self.SERVER}", subject)
+        self.run(tx, f"SELECT {guard}, {_EPOCH}, {_GUARDED}, {self.SERVER}", subject)
         return _standing(tx.fetchall()[0])
 
-    def share_guard(self, tx: Cursor, subject: str) -> Standing:
-        """Keeps the guard as it is until the transaction ends. Other writers may do the same."""
+    def server(self, tx: Cursor) -> str | None:
+        if self.NAME is None:
+            return None
+        tx.execute(self.NAME)
+        name: str | None = tx.fetchall()[0][0]
+        return name
+
+    def look(self, tx: Cursor) -> tuple[Standing, str | None]:
+        """The server has no name until the fence has first been local."""
+        now = self.standing(tx, GUARDED)
+        return now, self.server(tx) if now.epoch > 1 else None
+
+    def share_guard(self, tx: Cursor, subject: str, last: bool = False) -> Standing:
+        """Keeps the guard as it is until the transaction ends. Other writers may do the same.
+
+        `last` says that only the commit follows.
+        """
         self.lock_guard(tx, subject)
         return self.standing(tx, subject)
 
@@ -225,12 +257,19 @@ class SqlDatabase(Database[Cursor]):
     def unread_tables(self, tx: Cursor, statements: Sequence[str]) -> list[Table]:
         """Those that the transaction, whose statements these were, has not read."""
         read = tables_read(statements)
-        return [table for table in self._tables(tx) if not table.is_among(read)]
+        return [table for table in self._tables(tx, self.TABLES) if not table.is_among(read)]
 
-    def _tables(self, tx: Cursor) -> list[Table]:
-        if self.TABLES is None:
+    def forbid_filters(self, tx: Cursor) -> None:
+        """Makes a query fail if the database would hide rows from it."""
+
+    def filtered_tables(self, failure: Exception) -> list[Table]:
+        """Those that may have made a query fail so."""
+        return []
+
+    def _tables(self, tx: Cursor, query: str | None) -> list[Table]:
+        if query is None:
             return []
-        tx.execute(self.TABLES)
+        tx.execute(query)
         return [Table(schema, name, bool(visible)) for schema, name, visible in tx.fetchall()]
 
     def run(self, tx: Cursor, statement: str, *values: object) -> None:
@@ -247,8 +286,8 @@ class SqlDatabase(Database[Cursor]):
 
 
 def _standing(row: Sequence[Any]) -> Standing:
-    guard, epoch, server, started = row
-    return Standing(int(guard or 1), int(epoch or 1), server, int(started))
+    guard, epoch, guarded, process, started = row
+    return Standing(int(guard or 1), int(epoch or 1), int(guarded or 1), process, int(started))
 
 
 class SQLite(SqlDatabase):
@@ -280,8 +319,16 @@ class SQLite(SqlDatabase):
                     '_idx', '_node', '_parent', '_rowid', '_segdir', '_segments', '_stat'))
     """
 
-    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+    def share_guard(self, tx: Cursor, subject: str, last: bool = False) -> Standing:
         return self.standing(tx, subject)
+
+    def _commit(self, connection: Any) -> None:
+        """In SQL, as it began. With `autocommit=True`, the connection's own methods do nothing."""
+        connection.execute("COMMIT")
+
+    def _roll_back(self, connection: Any) -> None:
+        if connection.in_transaction:
+            connection.execute("ROLLBACK")
 
 
 class PostgreSQL(SqlDatabase):
@@ -332,6 +379,16 @@ class PostgreSQL(SqlDatabase):
         "CASE WHEN NOT pg_is_in_recovery()"
         " THEN extract(epoch FROM pg_postmaster_start_time())::text END, 0"
     )
+    NAME = """
+        SELECT CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ', system_identifier,
+            left(pg_walfile_name(pg_current_wal_lsn()), 8), current_database()) END
+        FROM pg_control_system()
+    """
+    FILTERED: ClassVar[str] = """
+        SELECT n.nspname, c.relname, pg_table_is_visible(c.oid)
+        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        WHERE c.relrowsecurity AND row_security_active(c.oid)
+    """
     # A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue.
     # Its seed keeps it apart from an app's own lock on the same id.
     SHARE: ClassVar[str] = f"""
@@ -341,10 +398,11 @@ class PostgreSQL(SqlDatabase):
         made AS (INSERT INTO cenotaph_guard SELECT ?, 1 FROM turn WHERE NOT EXISTS (TABLE held)
             ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation
             RETURNING generation)
-        SELECT generation, {_EPOCH}, {SERVER} FROM (TABLE held UNION ALL TABLE made) AS guard
+        SELECT generation, {_EPOCH}, {_GUARDED}, {SERVER}
+        FROM (TABLE held UNION ALL TABLE made) AS guard
     """
 
-    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+    def share_guard(self, tx: Cursor, subject: str, last: bool = False) -> Standing:
         self.run(tx, self.SHARE, subject, subject, subject)
         return _standing(tx.fetchall()[0])
 
@@ -352,7 +410,17 @@ class PostgreSQL(SqlDatabase):
         self.run(tx, "SELECT pg_advisory_xact_lock(hashtextextended(?, 6207))", subject)
 
     def unread_tables(self, tx: Cursor, statements: Sequence[str]) -> list[Table]:
-        return self._tables(tx)
+        return self._tables(tx, self.TABLES)
+
+    def forbid_filters(self, tx: Cursor) -> None:
+        tx.execute("SET LOCAL row_security = off")
+
+    def filtered_tables(self, failure: Exception) -> list[Table]:
+        if getattr(failure, "sqlstate", None) != _INSUFFICIENT_PRIVILEGE:
+            return []
+        with self.transaction(Purpose.READ) as tx:
+            hidden = "the rows that row-level security hides"
+            return [replace(one, unread_part=hidden) for one in self._tables(tx, self.FILTERED)]
 
     def _check(self, connection: Any) -> None:
         if connection.autocommit:
@@ -399,9 +467,20 @@ class MySQL(SqlDatabase):
         "IF(CONCAT(@@read_only) IN ('0', 'OFF'), CONCAT_WS(' ', @@server_id, @@hostname, @@port),"
         " NULL), UUID_SHORT() >> 24"
     )
-    # A plain read would take the transaction's snapshot before the service's own locks.
+    # Only MariaDB runs the first comment, and only MySQL the second.
+    NAME = (
+        "SELECT CONCAT_WS(' ', @@server_id, DATABASE()"
+        " /*M! , @@hostname, @@port */ /*!80000 , @@server_uuid */)"
+    )
+    VERSIONED: ClassVar[str] = """
+        SELECT table_schema, table_name, 1 FROM information_schema.tables
+        WHERE table_schema = DATABASE() AND table_type = 'SYSTEM VERSIONED'
+    """
+    # A plain read would take the transaction's snapshot before the service's own locks. Every
+    # erasure changes `guarded`, so that is not locked, and is read only in the last step.
     SHARE: ClassVar[str] = (
-        f"SELECT g.generation, e.generation, {SERVER} FROM cenotaph_guard e JOIN cenotaph_guard g"
+        f"SELECT g.generation, e.generation, {{}}, {SERVER}"
+        " FROM cenotaph_guard e JOIN cenotaph_guard g"
         f" WHERE e.subject = '{EPOCH}' AND g.subject = ? LOCK IN SHARE MODE"
     )
 
@@ -409,7 +488,15 @@ class MySQL(SqlDatabase):
         super().__init__(connect)
         self._known: set[str] = set()
 
-    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+    def unread_tables(self, tx: Cursor, statements: Sequence[str]) -> list[Table]:
+        read = histories_read(statements)
+        return super().unread_tables(tx, statements) + [
+            replace(table, unread_part="its history, FOR SYSTEM_TIME ALL")
+            for table in self._tables(tx, self.VERSIONED)
+            if not table.is_among(read)
+        ]
+
+    def share_guard(self, tx: Cursor, subject: str, last: bool = False) -> Standing:
         """Locking a missing guard locks its gap, in which two first writes would deadlock."""
         if subject not in self._known:
             self.run(tx, "INSERT IGNORE INTO cenotaph_guard VALUES (?, 1)", subject)
@@ -417,7 +504,7 @@ class MySQL(SqlDatabase):
                 self._known.clear()
             if tx.rowcount == 0:
                 self._known.add(subject)
-        self.run(tx, self.SHARE, subject)
+        self.run(tx, self.SHARE.format(_GUARDED if last else _UNREAD), subject)
         if rows := tx.fetchall():
             return _standing(rows[0])
         self._known.clear()

@@ -6,11 +6,11 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Literal
 
-from ._http import Request, Transport
+from ._http import Request, Rounds, Transport
 from ._ids import checked, joined, segment
 from ._merging import Merging
 from .authority import Subject
@@ -21,6 +21,7 @@ _MOST_UNANSWERED = 10_000
 _LEAST_SCREENED = 64
 _HASTE_S = 1
 _REST_S = 10
+_NO_SUCH_STORE = 404
 
 
 @dataclass(frozen=True)
@@ -48,6 +49,17 @@ class Screened:
     """These two go into each record that is sent."""
 
 
+@dataclass(frozen=True)
+class Vouch:
+    """A hub's word on a database."""
+
+    vouched: bool
+    needs: int | None = None
+    """For the next question. None if no guards would do."""
+    server: str | None = None
+    """The only one that may be trusted, if the hubs know its name."""
+
+
 def _undated(verdict: Mapping[str, object]) -> bool:
     """Only an explicit false lets old rows be deleted."""
     return verdict.get("undated") is not False
@@ -72,6 +84,7 @@ class Gate:
         self._hubs = urls = random.sample(list(hubs), len(hubs))
         self._transport = Transport(token, ca_pem, timeout_s)
         self._hasty = Transport(token, ca_pem, _HASTE_S)
+        self._hasty_hubs = urls
         self._rest_until = float("-inf")
         self._merging = Merging(partial(self._transport.call, lambda failed: urls))
         self._unanswered: deque[tuple[str, tuple[str, int]]] = deque(maxlen=_MOST_UNANSWERED)
@@ -143,30 +156,39 @@ class Gate:
         self,
         writes: Sequence[tuple[str, int]],
         keep: Callable[[Sequence[tuple[str, int]]], bool] | None,
-    ) -> None:
-        """Saves refused writes for their audit events, with `keep` or else in memory."""
+    ) -> bool:
+        """Saves refused writes for their audit events. False if they are only in memory."""
         # A hub would refuse a whole batch for one malformed generation.
         sound = [(s, g) for s, g in writes if type(g) is int and 0 <= g < 2**63]
         if sound and not (keep and keep(sound)):
             self._unanswered.extend((uuid.uuid4().hex, write) for write in sound)
+            return False
+        return True
 
     def has_reopened(self, subject: str) -> bool:
-        """False also if no hub says within a second. Then none is asked for a while."""
+        """False also if no hub says within a second, which they share. Then they get a rest."""
         if time.monotonic() < self._rest_until:
             return False
         request = Request.post(self._path, {"reads": [checked(subject)]})
-        try:
-            return self._hasty.once(self._hubs, request).json()["reads"][0]["erased"] is False
-        except (CenotaphError, ValueError, LookupError, TypeError):
-            self._rest_until = time.monotonic() + _REST_S
-            return False
+        rounds, hubs = Rounds(self._hasty), self._hasty_hubs
+        with suppress(CenotaphError, ValueError, LookupError, TypeError):
+            for at, hub in enumerate(hubs):
+                if response := rounds.ask([hub], replace(request, patience=1 / (len(hubs) - at))):
+                    self._hasty_hubs = hubs[at:] + hubs[:at]
+                    return response.json()["reads"][0]["erased"] is False
+        self._rest_until = time.monotonic() + _REST_S
+        return False
 
-    def vouch(self, epoch: int, guarded: int, needs: int | None) -> tuple[bool, int | None]:
-        """Whether a database in this state has every acknowledged fence, and `needs` for later."""
+    def vouch(self, epoch: int, guarded: int, needs: int | None) -> Vouch:
+        """Whether a database in this state has every acknowledged fence."""
         body = {"epoch": epoch, "guarded": guarded, "needs": needs}
         request = Request.post(self._path.removesuffix("gate") + "vouch", body)
-        answer = self._transport.once(self._hubs, request).json()
-        return answer["vouched"] is True, answer["needs"]
+        response = self._transport.once(self._hubs, request)
+        if response.status == _NO_SUCH_STORE:
+            return Vouch(False)
+        answer = response.json()
+        self._rest_until = float("-inf")
+        return Vouch(answer["vouched"] is True, answer["needs"], answer.get("server"))
 
     def record(self, writes: Sequence[tuple[str, int]], ids: Sequence[str] = ()) -> bool:
         """Puts writes that got no verdict on record, in one try, since a caller waits.
@@ -181,8 +203,8 @@ class Gate:
             status = self._transport.once(self._hubs, request).status
         except Unavailable:
             return False
-        # A hub of 0.5.0 takes no ids. A malformed batch would never pass, and would hold up others.
-        return self.record(writes) if status == 400 and ids else status in (200, 400)
+        # A malformed batch would never pass, and would hold up the others.
+        return status in (200, 400)
 
     def hand_in(self) -> None:
         """Puts the writes that wait in memory on record, if a hub answers."""

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar, cast
 
 from ._ids import checked
-from ._local import LocalFence
+from ._local import Local, LocalFence, Moved
 from ._pages import PAGE_ROWS, page_of
 from ._statements import Overheard
 from ._tally import Tally
 from ._unanswered import Unanswered
-from .database import EPOCH, GUARDED, Cursor, Database, Purpose, SqlDatabase, Standing
-from .errors import Refused, Unavailable
+from .database import EPOCH, Cursor, Database, Purpose, SqlDatabase, Standing
+from .errors import CenotaphError, Refused, Unavailable
 from .gate import Gate, ReadVerdict, Verdict
 from .tables import Kept, require_listed
 
@@ -34,6 +34,10 @@ _UNEXPLAINED = (
 _KEPT = (
     "The reopened subject has kept rows from before its erasure, which would pass for new ones."
     " Delete them, or give the person a new subject id"
+)
+_LOST = (
+    "The subject's guard has changed during the write, after a rollback or a deadlock."
+    " Nothing was written"
 )
 _LOG = logging.getLogger("cenotaph")
 
@@ -97,6 +101,14 @@ class _Unexplained(Exception):
         self.claims = claims
 
 
+def _require_accepted(verdicts: Sequence[Verdict]) -> None:
+    for verdict in verdicts:
+        if not verdict.accepted and verdict.reason not in _UNDECIDED:
+            raise Refused(str(verdict.reason), verdict.expected_generation)
+    if not all(verdict.accepted for verdict in verdicts):
+        raise Unavailable("The gate could not judge the write. Nothing was written")
+
+
 class Service(Generic[Tx]):
     """Fences one database. It creates its own tables there. Any thread may use it.
 
@@ -126,6 +138,7 @@ class Service(Generic[Tx]):
         self._kept = [one for one in kept if isinstance(one, Kept)]
         if len(self._kept) < len(kept):
             _LOG.warning("`kept` has a name alone. Give a cenotaph.Kept, or erasures stay partial")
+        self._impersonal = list(impersonal)
         self._listed = [*impersonal, *(one.table for one in self._kept)]
         self._gate = gate
         self._directory = directory
@@ -152,8 +165,8 @@ class Service(Generic[Tx]):
         """A transaction for the subject's rows, which commits when the block ends.
 
         It raises Refused if the subject is erased or has another generation, and Unavailable if the
-        gate cannot tell. Nothing is written then. The block must not commit, and must not go on
-        after an error of the database, since either may release the lock that a sweep waits for.
+        gate cannot tell. Nothing is written then. The block must not commit or roll back. A
+        deadlock also releases the guard's lock, so the guard is checked again before the commit.
         """
         with self.write_all({subject: generation}) as tx:
             yield tx
@@ -167,6 +180,7 @@ class Service(Generic[Tx]):
                 with self._database.transaction(Purpose.WRITE) as tx:
                     self._enter_locally(tx, claims, trust)
                     yield tx
+                    self._check_again(tx, claims, trust)
                     self._leave(tx, claims, fenced=True)
                 return
             except _Guarded as guarded:
@@ -183,8 +197,11 @@ class Service(Generic[Tx]):
                     if more := [one for one in tallied if self._tally.is_exceeded(tx, *one)]:
                         raise _Unexplained(more)
                     yield tx
+                    self._check_again(tx, claims, None)
                     self._leave(tx, claims, fenced)
                 return
+            except _Guarded as guarded:
+                raise self._refusal(guarded.refused) from None
             except _Unexplained as unexplained:
                 self._judge(writes=unexplained.claims, undated="found")
                 raise Unavailable(_UNEXPLAINED) from None
@@ -227,17 +244,44 @@ class Service(Generic[Tx]):
     def _trust(self) -> Standing | None:
         return self._local.trust() if self._local else None
 
-    def _enter_locally(self, tx: Tx, claims: Sequence[tuple[str, int]], trust: Standing) -> None:
-        sql, cursor = cast(SqlDatabase, self._sql), cast(Cursor, tx)
+    def _lock(
+        self, tx: Cursor, claims: Sequence[tuple[str, int]], trust: Standing, last: bool = False
+    ) -> tuple[list[int], bool]:
+        """The guards, and whether they may be trusted."""
+        sql = cast(SqlDatabase, self._sql)
         subjects = [checked(subject) for subject, _ in claims]
         # A reopened subject's tally needs its writes one at a time.
         if len(claims) <= _MOST_SHARED and all(generation == 1 for _, generation in claims):
-            seen = [sql.share_guard(cursor, subject) for subject in subjects]
+            seen = [sql.share_guard(tx, subject, last) for subject in subjects]
             guards = [one.guard for one in seen]
         else:
-            guards = [sql.lock_guard(cursor, subject) for subject in subjects]
-            seen = [sql.standing(cursor, EPOCH)]
-        if not all(one.continues(trust) for one in seen):
+            guards = [sql.lock_guard(tx, subject) for subject in subjects]
+            seen = [sql.standing(tx, EPOCH)]
+        return guards, all(one.continues(trust) for one in seen)
+
+    def _check_again(
+        self, tx: Tx, claims: Sequence[tuple[str, int]], trust: Standing | None
+    ) -> None:
+        """The transaction's locks may have been released since it began."""
+        if (sql := self._sql) is None:
+            return
+        with sql.beside(tx) as own:
+            if trust:
+                guards, trusted = self._lock(own, claims, trust, last=True)
+            else:
+                guards, trusted = [sql.lock_guard(own, subject) for subject, _ in claims], True
+        judged = [(*claim, guard) for claim, guard in zip(claims, guards, strict=True)]
+        if overtaken := [(s, g, guard) for s, g, guard in judged if guard > g]:
+            raise _Guarded(overtaken)
+        if any(guard < g for _, g, guard in judged):
+            raise Unavailable(_LOST)
+        if not trusted:
+            # It holds a connection, and must not wait for another to save a refusal.
+            _require_accepted(self._gate.judge(claims, undated="spared")[0])
+
+    def _enter_locally(self, tx: Tx, claims: Sequence[tuple[str, int]], trust: Standing) -> None:
+        guards, trusted = self._lock(cast(Cursor, tx), claims, trust)
+        if not trusted:
             raise _ForTheGate
         judged = [(*claim, guard) for claim, guard in zip(claims, guards, strict=True)]
         if refused := [(s, g, guard) for s, g, guard in judged if g < guard + 1 - guard % 2]:
@@ -245,9 +289,11 @@ class Service(Generic[Tx]):
         if any(g > guard or self._tally.is_exceeded(tx, s, g) for s, g, guard in judged):
             raise _ForTheGate
 
-    def _refusal(self, refused: Sequence[tuple[str, int, int]]) -> Refused:
+    def _refusal(self, refused: Sequence[tuple[str, int, int]]) -> CenotaphError:
+        """The caller hears "refused" only once the event is durable."""
         keep = cast(Unanswered, self._unanswered).keep
-        self._gate.remember([(subject, generation) for subject, generation, _ in refused], keep)
+        if not self._gate.remember([(subject, g) for subject, g, _ in refused], keep):
+            return Unavailable("The write's refusal cannot be put on record. Nothing was written")
         guard = refused[0][2]
         return Refused("stale_generation" if guard % 2 else "erased", guard)
 
@@ -280,11 +326,7 @@ class Service(Generic[Tx]):
     def _pass_gate(self, claims: Sequence[tuple[str, int]]) -> set[str]:
         """Gives the subjects whose rows under a lower guard are not known to be old."""
         verdicts, _ = self._judge(writes=claims, undated="spared")
-        for verdict in verdicts:
-            if not verdict.accepted and verdict.reason not in _UNDECIDED:
-                raise Refused(str(verdict.reason), verdict.expected_generation)
-        if not all(verdict.accepted for verdict in verdicts):
-            raise Unavailable("The gate could not judge the write. Nothing was written")
+        _require_accepted(verdicts)
         return {claim[0] for claim, one in zip(claims, verdicts, strict=True) if one.undated}
 
     def _is_fenced(self, undated: Sequence[tuple[str, int]]) -> bool:
@@ -335,8 +377,9 @@ class Service(Generic[Tx]):
             mark, progress = self._database.state(tx)
             state = {"protocol": 1, "level": "fenced", "mark": mark, "progress": progress}
             if self._local:
-                now = cast(SqlDatabase, self._sql).standing(cast(Cursor, tx), GUARDED)
-                state["local"] = {"epoch": now.epoch, "guarded": now.guard}
+                now, server = cast(SqlDatabase, self._sql).look(cast(Cursor, tx))
+                named = {"server": server} if server else {}
+                state["local"] = {"epoch": now.epoch, "guarded": now.guarded, **named}
         return state
 
     def answer_erase(
@@ -346,44 +389,41 @@ class Service(Generic[Tx]):
         progress: str,
         limit: int,
         targets: Sequence[tuple[str, int]],
-        local: tuple[int, int] | None = None,
+        local: Local | None = None,
         expiring: Collection[str] = (),
     ) -> Mapping[str, Any] | None:
-        """None if the mark is not the expected one. `local` has the epoch and `guarded`.
+        """None if the mark, the server or the guards are not the expected ones.
 
         The `expiring` subjects also lose their kept rows that are due.
         """
         sql = self._sql if self._local and local else None
         results = {}
-        with self._database.transaction(Purpose.SWEEP) as tx:
-            if not self._database.replace_state(tx, expect, mark, progress):
-                return None
-            if sql and local:
-                self._save_local(tx, *local)
-            # Writers lock their subjects in this order too, so no two wait for each other.
-            for index in sorted(range(len(targets)), key=lambda index: targets[index]):
-                if sql:
-                    sql.stop_sharing(cast(Cursor, tx), targets[index][0])
-                results[index] = self._sweep(
-                    tx, *targets[index], limit, targets[index][0] in expiring
-                )
-        if self._local and local and local[0] % 2 == 0 and not self._local.trust():
+        try:
+            with self._database.transaction(Purpose.SWEEP) as tx:
+                if not self._database.replace_state(tx, expect, mark, progress):
+                    return None
+                if sql and local:
+                    local.save_epoch(sql, cast(Cursor, tx))
+                # Writers lock their subjects in this order too, so no two wait for each other.
+                for index in sorted(range(len(targets)), key=lambda index: targets[index]):
+                    if sql:
+                        sql.stop_sharing(cast(Cursor, tx), targets[index][0])
+                    results[index] = self._sweep(
+                        tx, *targets[index], limit, targets[index][0] in expiring
+                    )
+                if sql and local:
+                    local.save_guarded(sql, cast(Cursor, tx))
+        except Moved:
+            return None
+        if self._local and local and local.epoch % 2 == 0 and not self._local.trust():
             self._local.look_soon()
         return {"results": [results[index] for index in range(len(targets))]}
-
-    def _save_local(self, tx: Tx, epoch: int, guarded: int) -> None:
-        """Every write in MySQL shares the lock on the epoch, so it is locked only to change it."""
-        for key, number in ((EPOCH, epoch), (GUARDED, guarded)):
-            saved = self._database.guard(tx, key)
-            if saved < number or (saved > number and key == GUARDED):
-                self._database.lock_guard(tx, key)
-                self._database.set_guard(tx, key, number)
 
     def _sweep(
         self, tx: Tx, subject: str, generation: int, limit: int, expire: bool = False
     ) -> Mapping[str, Any]:
-        if self._database.lock_guard(tx, subject) > generation:
-            return {"status": "done", "removed": 0}
+        if (guard := self._database.lock_guard(tx, subject)) > generation:
+            return {"status": "done", "removed": 0, "guard": guard}
         self._database.set_guard(tx, subject, generation)
         removed = self._delete(tx, subject, limit) if limit > 0 else 0
         for kept in self._kept if expire else ():
@@ -396,7 +436,17 @@ class Service(Generic[Tx]):
 
     def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:
         """Raises UnlistedTables unless every table is accounted for."""
+        try:
+            return self._count_all(subjects)
+        except Exception as failure:
+            if self._sql:
+                require_listed(self._sql.filtered_tables(failure), self._impersonal)
+            raise
+
+    def _count_all(self, subjects: Sequence[str]) -> Mapping[str, Any]:
         with self._database.transaction(Purpose.READ) as tx:
+            if self._sql:
+                self._sql.forbid_filters(cast(Cursor, tx))
             statements: list[str] = []
             heard = cast(Tx, Overheard(tx, statements)) if self._sql else tx
             rows = [int(self._count(heard, subject)) for subject in subjects]

@@ -87,7 +87,7 @@ def require_listed(unread: Collection[Table], listed: Collection[str]) -> None:
     """A name with no schema stands only for the table that a statement would find by it."""
     names = {name.lower() for name in listed}
     unlisted = sorted(
-        table.label
+        f"{table.label} ({table.unread_part})" if table.unread_part else table.label
         for table in unread
         if table.name.lower() not in _BOOKKEEPING
         and not table.name.startswith("cenotaph_")

@@ -13,6 +13,7 @@ from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
 
 from ._http import bearer_token
 from ._ids import checked
+from ._local import Local
 from ._pages import PAGE_ROWS, page_of
 from .errors import CenotaphError, Refused
 from .service import Service
@@ -127,8 +128,7 @@ def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
             for target in _field(body, "targets", list)
         ]
         expect, mark, progress = (_field(body, n, str) for n in ("expect", "mark", "progress"))
-        given = body.get("local")
-        local = None if given is None else (_number(given, "epoch"), _number(given, "guarded"))
+        local = None if body.get("local") is None else _local(body["local"])
         limit = _number(body, "limit")
         expiring = {one["subject"] for one in body["targets"] if one.get("expire") is True}
         results = service.answer_erase(expect, mark, progress, limit, targets, local, expiring)
@@ -144,6 +144,15 @@ def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
     elif call == "identifiers":
         found = service.answer_identifiers(_subject(_field(body, "subject", str)))
     return (404, {"detail": "There is no such call"}) if found is None else (200, found)
+
+
+def _local(given: Any) -> Local:
+    return Local(
+        _number(given, "epoch"),
+        _number(given, "guarded"),
+        _field(given, "server", str) if "server" in given else None,
+        _number(given, "from") if "from" in given else None,
+    )
 
 
 def _unfenced(service: Unfenced, call: str, body: Any) -> _Answer:

@@ -130,6 +130,7 @@ def test_an_acknowledgement_waits_for_the_guard(
     with local(cluster, name, port):
         with serving(shop.application(), port):
             soon(lambda: shop.service.fence == "local")
+        shop.write(ann)
         # It comes before the erasures, so that no hub knows of them and not of the pause.
         cluster.run("store", "pause", name)
         status, problem = call(cluster, "/v1/erasures", {"subject": ann})
@@ -138,7 +139,6 @@ def test_an_acknowledgement_waits_for_the_guard(
         assert (status, erasure["awaited_stores"]) == (202, [name])
         assert "NOT acknowledged" in cluster.run("erase", bo, "--yes")
         soon(lambda: cluster.authority.erasure(erasure["id"]).pending_stores == [name])
-        shop.write(ann)
 
         with serving(shop.application(), port):
             assert cluster.authority.erase(ann).details["awaited_stores"] == []
@@ -168,10 +168,10 @@ def test_a_sweep_waits_for_the_disk(new_database: NewDatabase, session: str, swe
 class Movable(cenotaph.SQLite):
     """As if another server had taken over."""
 
-    server = "first"
+    process = "first"
 
     def standing(self, tx: Cursor, subject: str) -> Standing:
-        return replace(super().standing(tx, subject), server=self.server)
+        return replace(super().standing(tx, subject), process=self.process)
 
 
 def test_a_database_that_goes_back_is_not_trusted(
@@ -187,7 +187,7 @@ def test_a_database_that_goes_back_is_not_trusted(
             shop.backup()
             cluster.erase(ann)
         shop.restore()
-        shop.database.server = "second"
+        shop.database.process = "second"
         for _ in range(3):
             with pytest.raises(cenotaph.Refused):
                 shop.write(ann)

@@ -59,10 +59,18 @@ const PREPARE = `
     subject varchar(128) NOT NULL, generation bigint NOT NULL, taken_until bigint NOT NULL);
   INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING`;
 
-/** A guard, and what tells whether it may be trusted. `server` is null on a standby. */
+/** A guard, and what tells whether it may be trusted. */
 export interface Standing {
   guard: number;
   epoch: number;
+  guarded: number;
+  /** The server's process, or null on a standby. */
+  process: string | null;
+}
+
+/** The server has no name until the fence has first been local. */
+export interface Look {
+  now: Standing;
   server: string | null;
 }
 
@@ -71,8 +79,14 @@ export const EPOCH = " epoch";
 export const GUARDED = " guarded";
 
 const TRUST = `(SELECT generation FROM cenotaph_guard WHERE subject = '${EPOCH}') AS epoch,
+  (SELECT generation FROM cenotaph_guard WHERE subject = '${GUARDED}') AS guarded,
   CASE WHEN NOT pg_is_in_recovery()
-    THEN extract(epoch FROM pg_postmaster_start_time())::text END AS server`;
+    THEN extract(epoch FROM pg_postmaster_start_time())::text END AS process`;
+
+// It outlasts a restart, and no replica or promoted standby has it.
+const NAME = `SELECT CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ', system_identifier,
+    left(pg_walfile_name(pg_current_wal_lsn()), 8), current_database()) END AS name
+  FROM pg_control_system()`;
 
 // A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue.
 // Its seed keeps it apart from an app's own lock on the same id.
@@ -86,8 +100,13 @@ const SHARE = `
   SELECT generation, ${TRUST} FROM (TABLE held UNION ALL TABLE made) AS guard`;
 
 async function standing(tx: PostgresClient, query: string, subject: string): Promise<Standing> {
-  const { generation, epoch, server } = (await tx.query(query, [subject])).rows[0]!;
-  return { guard: Number(generation ?? 1), epoch: Number(epoch ?? 1), server: server as string };
+  const { generation, epoch, guarded, process } = (await tx.query(query, [subject])).rows[0]!;
+  return {
+    guard: Number(generation ?? 1),
+    epoch: Number(epoch ?? 1),
+    guarded: Number(guarded ?? 1),
+    process: process as string | null,
+  };
 }
 
 /** The part of a node-postgres `Pool` that the library uses. */
@@ -155,6 +174,15 @@ export class PostgreSQL<Tx extends PostgresClient> implements Database<Tx> {
   standing(tx: Tx, subject: string): Promise<Standing> {
     const guard = "(SELECT generation FROM cenotaph_guard WHERE subject = $1)";
     return standing(tx, `SELECT ${guard} AS generation, ${TRUST}`, subject);
+  }
+
+  async server(tx: Tx): Promise<string | null> {
+    return (await tx.query(NAME)).rows[0]!.name as string | null;
+  }
+
+  async look(tx: Tx): Promise<Look> {
+    const now = await this.standing(tx, GUARDED);
+    return { now, server: now.epoch > 1 ? await this.server(tx) : null };
   }
 
   /** Keeps the guard as it is until the transaction ends. Other writers may do the same. */

@@ -10,6 +10,7 @@ const MOST_UNANSWERED = 10_000;
 const LEAST_SCREENED = 64;
 const HASTE_MS = 1000;
 const REST_MS = 10_000;
+const NO_SUCH_STORE = 404;
 
 export interface Claim {
   subject: string;
@@ -51,6 +52,15 @@ interface ScreenAnswer extends Omit<Screened, "generations"> {
   fenced: { index: number; generation: number }[];
 }
 
+/** A hub's word on a database. */
+interface Vouch {
+  vouched: boolean;
+  /** For the next question. Null if no guards would do. */
+  needs: number | null;
+  /** The only one that may be trusted, if the hubs know its name. */
+  server?: string | null;
+}
+
 type Keep = (writes: readonly Claim[]) => Promise<boolean>;
 
 /** A refused write. With a unique `id` it is audited once, however often it is handed in. */
@@ -64,6 +74,7 @@ export class Gate {
   readonly #merging = new Merging((request) => this.#transport.call(() => this.#hubs, request));
   #unanswered: Refusal[] = [];
   #restUntil = 0;
+  #hastyHubs: string[];
 
   constructor(
     service: string,
@@ -74,6 +85,7 @@ export class Gate {
     const first = Math.floor(Math.random() * hubs.length);
     this.#path = `/v1/stores/${segment(service)}/gate`;
     this.#hubs = [...hubs.slice(first), ...hubs.slice(0, first)];
+    this.#hastyHubs = this.#hubs;
     this.#transport = new Transport(token, caPem, timeoutMs);
   }
 
@@ -139,10 +151,6 @@ export class Gate {
   async record(writes: readonly Refusal[]): Promise<void> {
     const request = post(`${this.#path}?unanswered=true`, { writes });
     const response = await this.#transport.call(() => this.#hubs, request);
-    if (response.status === 400 && writes.some((one) => one.id)) {
-      // A hub of 0.5.0 takes no ids.
-      return this.record(writes.map(({ subject, generation }) => ({ subject, generation })));
-    }
     // A malformed batch would never pass, and would hold up the others.
     if (response.status !== 400) response.ok();
   }
@@ -155,37 +163,47 @@ export class Gate {
     }
   }
 
-  /** Saves refused writes for their audit events, with `keep` or else in memory. */
-  async remember(writes: readonly Claim[], keep?: Keep): Promise<void> {
+  /** Saves refused writes for their audit events, with `keep`. False if they are only in memory. */
+  async remember(writes: readonly Claim[], keep?: Keep): Promise<boolean> {
     // A hub would refuse a whole batch for one malformed generation.
     const sound = writes.filter(
       (one) => Number.isSafeInteger(one.generation) && one.generation >= 0,
     );
     if (sound.length > 0 && !(await keep?.(sound))) {
       this.#remember(sound.map((one) => ({ ...one, id: crypto.randomUUID() })));
+      return false;
     }
+    return true;
   }
 
-  /** False also if no hub says within a second. Then none is asked for a while. */
+  /** False also if no hub says within a second, which they share. Then they get a rest. */
   async hasReopened(subject: string): Promise<boolean> {
     if (performance.now() < this.#restUntil) return false;
     const request = post(this.#path, { reads: [checked(subject)] });
+    const rounds = this.#transport.rounds(performance.now() + HASTE_MS);
+    const hubs = this.#hastyHubs;
     try {
-      const within = this.#transport.rounds(performance.now() + HASTE_MS);
-      const response = await this.#transport.once(this.#hubs, request, within);
-      return response.json<{ reads: ReadVerdict[] }>().reads[0]!.erased === false;
+      for (const [at, hub] of hubs.entries()) {
+        const response = await rounds.ask([hub], { ...request, patience: 1 / (hubs.length - at) });
+        if (!response) continue;
+        this.#hastyHubs = [...hubs.slice(at), ...hubs.slice(0, at)];
+        return response.json<{ reads: ReadVerdict[] }>().reads[0]!.erased === false;
+      }
     } catch {
-      this.#restUntil = performance.now() + REST_MS;
-      return false;
+      // An answer that is no verdict counts as none.
     }
+    this.#restUntil = performance.now() + REST_MS;
+    return false;
   }
 
-  /** Whether a database in this state has every acknowledged fence, and `needs` for later. */
-  async vouch(epoch: number, guarded: number, needs: number | null) {
+  /** Whether a database in this state has every acknowledged fence. */
+  async vouch(epoch: number, guarded: number, needs: number | null): Promise<Vouch> {
     const request = post(this.#path.replace(/gate$/, "vouch"), { epoch, guarded, needs });
     const response = await this.#transport.once(this.#hubs, request);
-    const answer = response.json<{ vouched: boolean; needs: number | null }>();
-    return { vouched: answer.vouched === true, needs: answer.needs };
+    if (response.status === NO_SUCH_STORE) return { vouched: false, needs: null };
+    const answer = response.json<Vouch>();
+    this.#restUntil = 0;
+    return { ...answer, vouched: answer.vouched === true };
   }
 
   #remember(writes: Refusal[]): void {

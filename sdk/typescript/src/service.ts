@@ -1,7 +1,6 @@
 import {
   type Database,
   EPOCH,
-  GUARDED,
   type PostgresClient,
   PostgreSQL,
   type Standing,
@@ -9,9 +8,16 @@ import {
 import { Refused, Unavailable } from "./errors.js";
 import type { Claim, Gate } from "./gate.js";
 import { checked } from "./ids.js";
-import { continues, LocalFence } from "./local.js";
+import { continues, type Local, LocalFence, Moved } from "./local.js";
 import { PAGE_ROWS, pageOf } from "./pages.js";
-import { countable, type Kept, requireListed } from "./tables.js";
+import {
+  countable,
+  forbidFilters,
+  isDenial,
+  type Kept,
+  requireListed,
+  requireUnfiltered,
+} from "./tables.js";
 import { Tally } from "./tally.js";
 import { Unanswered } from "./unanswered.js";
 
@@ -82,7 +88,7 @@ export interface EraseCall {
   progress: string;
   limit: number;
   targets: Target[];
-  local?: { epoch: number; guarded: number };
+  local?: Local;
 }
 
 /** The guards alone cannot decide. */
@@ -177,7 +183,12 @@ export class Service<Tx> {
       } catch (error) {
         if (error instanceof Guarded) {
           const refused = error.refused.map(({ subject, generation }) => ({ subject, generation }));
-          await this.gate.remember(refused, this.#unanswered?.keep);
+          // The caller hears "refused" only once the event is durable.
+          if (!(await this.gate.remember(refused, this.#unanswered?.keep))) {
+            throw new Unavailable(
+              "The write's refusal cannot be put on record. Nothing was written",
+            );
+          }
           const { guard } = error.refused[0]!;
           throw new Refused(guard % 2 === 1 ? "stale_generation" : "erased", guard);
         }
@@ -249,36 +260,56 @@ export class Service<Tx> {
   async answerState(): Promise<object> {
     return this.database.transaction("read", async (tx) => {
       const state = await this.database.state(tx);
-      const now = await this.#local?.database.standing(tx as Tx & PostgresClient, GUARDED);
-      const local = now && { epoch: now.epoch, guarded: now.guard };
+      const look = await this.#local?.database.look(tx as Tx & PostgresClient);
+      const local = look && {
+        epoch: look.now.epoch,
+        guarded: look.now.guarded,
+        server: look.server ?? undefined,
+      };
       return { protocol: 1, level: "fenced", ...state, ...(local && { local }) };
     });
   }
 
-  /** Null if the mark is not the expected one. */
+  /** Null if the mark, the server or the guards are not the expected ones. */
   async answerErase(call: EraseCall): Promise<object | null> {
     const { expect, mark, progress, limit, targets, local } = call;
     const sharing = local && this.#local?.database;
-    const answer = await this.database.transaction("sweep", async (tx) => {
-      if (!(await this.database.replaceState(tx, expect, mark, progress))) return null;
-      if (local && sharing) {
-        await this.#save(tx, EPOCH, local.epoch);
-        await this.#save(tx, GUARDED, local.guarded);
-      }
-      const results = new Map<Claim, object>();
-      for (const target of [...targets].sort(bySubject)) {
-        await sharing?.stopSharing(tx as Tx & PostgresClient, target.subject);
-        results.set(target, await this.#sweep(tx, target, limit));
-      }
-      return { results: targets.map((target) => results.get(target)) };
-    });
+    const answer = await this.database
+      .transaction("sweep", async (tx) => {
+        if (!(await this.database.replaceState(tx, expect, mark, progress))) return null;
+        if (local) await this.#local?.saveEpoch(tx as Tx & PostgresClient, local);
+        const results = new Map<Claim, object>();
+        for (const target of [...targets].sort(bySubject)) {
+          await sharing?.stopSharing(tx as Tx & PostgresClient, target.subject);
+          results.set(target, await this.#sweep(tx, target, limit));
+        }
+        if (local) await this.#local?.saveGuarded(tx as Tx & PostgresClient, local);
+        return { results: targets.map((target) => results.get(target)) };
+      })
+      .catch((error: unknown) => {
+        if (error instanceof Moved) return null;
+        throw error;
+      });
     if (local && local.epoch % 2 === 0 && !this.#local?.trust()) this.#local?.lookSoon();
     return answer;
   }
 
   /** Throws UnlistedTables unless every table is accounted for. */
-  answerCount(subjects: readonly string[]): Promise<object> {
+  async answerCount(subjects: readonly string[]): Promise<object> {
+    try {
+      return await this.#countAll(subjects);
+    } catch (error) {
+      if (isDenial(error)) {
+        const impersonal = this.tables.impersonal ?? [];
+        await this.#local?.database.transaction("read", (tx) => requireUnfiltered(tx, impersonal));
+      }
+      throw error;
+    }
+  }
+
+  #countAll(subjects: readonly string[]): Promise<object> {
     return this.database.transaction("read", async (tx) => {
+      if (this.database instanceof PostgreSQL) await forbidFilters(tx as Tx & PostgresClient);
       const counts = [];
       for (const subject of subjects) counts.push(await this.tables.count(tx, subject));
       if (this.database instanceof PostgreSQL && subjects.length > 0) {
@@ -309,13 +340,6 @@ export class Service<Tx> {
         throw new Unavailable(UNEXPLAINED);
       return { generation, ...pageOf(rows) };
     });
-  }
-
-  async #save(tx: Tx, key: string, number: number): Promise<void> {
-    const saved = await this.database.guard(tx, key);
-    if (saved === number || (saved > number && key === EPOCH)) return;
-    await this.database.lockGuard(tx, key);
-    await this.database.setGuard(tx, key, number);
   }
 
   async #enterLocally(tx: Tx & PostgresClient, claims: readonly Claim[], trust: Standing) {
@@ -445,9 +469,8 @@ export class Service<Tx> {
   }
 
   async #sweep(tx: Tx, { subject, generation, expire }: Target, limit: number) {
-    if ((await this.database.lockGuard(tx, subject)) > generation) {
-      return { status: "done", removed: 0 };
-    }
+    const guard = await this.database.lockGuard(tx, subject);
+    if (guard > generation) return { status: "done", removed: 0, guard };
     await this.database.setGuard(tx, subject, generation);
     let removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
     for (const kept of expire ? this.#kept : []) {

@@ -37,6 +37,11 @@ const UNREAD = `
     AND c.oid NOT IN
       (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')`;
 
+const FILTERED = `
+  SELECT n.nspname AS schema, c.relname AS name, pg_table_is_visible(c.oid) AS visible
+  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+  WHERE c.relrowsecurity AND row_security_active(c.oid)`;
+
 type Table = { schema: string; name: string; visible: boolean };
 
 /** A table whose rows outlast an erasure, which is only settled while there are any. */
@@ -91,15 +96,34 @@ const isLabel = (text: string) => /^\P{Cc}{1,200}$/u.test(text ?? "");
  * Throws unless the transaction has read every table that is not listed. A name with no schema
  * stands only for the table that a statement would find by it.
  */
-export async function requireListed(tx: PostgresClient, listed: readonly string[]): Promise<void> {
+export const requireListed = (tx: PostgresClient, listed: readonly string[]) =>
+  requireNone(tx, UNREAD, listed, "");
+
+/** Makes a query fail if row-level security would hide rows from it. */
+export const forbidFilters = (tx: PostgresClient) => tx.query("SET LOCAL row_security = off");
+
+/** Whether this may be such a failure. */
+export const isDenial = (failure: unknown) => Object(failure).code === "42501";
+
+/** Throws if a table with personal data may have caused it. */
+export const requireUnfiltered = (tx: PostgresClient, impersonal: readonly string[]) =>
+  requireNone(tx, FILTERED, impersonal, " (the rows that row-level security hides)");
+
+async function requireNone(
+  tx: PostgresClient,
+  query: string,
+  listed: readonly string[],
+  part: string,
+): Promise<void> {
   const names = new Set(listed.map((name) => name.toLowerCase()));
   const label = ({ schema, name, visible }: Table) => (visible ? name : `${schema}.${name}`);
   const isListed = (table: Table) =>
     [label(table), `${table.schema}.${table.name}`, `${table.schema}.*`].some((name) =>
       names.has(name.toLowerCase()),
     );
-  const unlisted = ((await tx.query(UNREAD)).rows as Table[])
+  const unlisted = ((await tx.query(query)).rows as Table[])
     .filter(({ name }) => !BOOKKEEPING.has(name.toLowerCase()) && !name.startsWith("cenotaph_"))
     .filter((table) => !isListed(table));
-  if (unlisted.length > 0) throw new UnlistedTables(unlisted.map(label).sort());
+  if (unlisted.length > 0)
+    throw new UnlistedTables(unlisted.map((one) => label(one) + part).sort());
 }

@@ -209,7 +209,12 @@ class Fields {
   local(): EraseCall["local"] {
     if (this.#json.local == null) return undefined;
     const local = new Fields(this.#json.local);
-    return { epoch: local.number("epoch"), guarded: local.number("guarded") };
+    return {
+      epoch: local.number("epoch"),
+      guarded: local.number("guarded"),
+      server: local.#json.server == null ? undefined : local.text("server"),
+      from: local.#json.from == null ? undefined : local.number("from"),
+    };
   }
 
   isTrue(name: string): boolean {

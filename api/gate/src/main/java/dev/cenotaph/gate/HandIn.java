@@ -12,15 +12,7 @@ final class HandIn {
 
   static void send(Collection<Map.Entry<String, Write>> named, Consumer<byte[]> call) {
     List<Write> writes = named.stream().map(Map.Entry::getValue).toList();
-    try {
-      call.accept(
-          GateJson.request(writes, named.stream().map(Map.Entry::getKey).toList(), List.of()));
-    } catch (GateException e) {
-      if (e.status() != 400) {
-        throw e;
-      }
-      // A hub of 0.5.0 takes no names.
-      call.accept(GateJson.request(writes, List.of()));
-    }
+    call.accept(
+        GateJson.request(writes, named.stream().map(Map.Entry::getKey).toList(), List.of()));
   }
 }
