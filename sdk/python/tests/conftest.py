@@ -89,6 +89,25 @@ def mysql() -> Iterator[Callable[[str], Any]]:
 
 
 @pytest.fixture(scope="session")
+def mariadb() -> Iterator[Callable[[str], Any]]:
+    port = ports()
+
+    def connect(database: str = "") -> Any:
+        return pymysql.connect(host="127.0.0.1", port=port, database=database, ssl_disabled=True)
+
+    with database_server(
+        lambda at: ["mkdir", "data"],
+        lambda at: [
+            *("/usr/sbin/mariadbd", "--no-defaults", f"--datadir={at}/data", f"--tmpdir={at}"),
+            *(f"--port={port}", f"--socket={at}/socket", "--bind-address=127.0.0.1"),
+            *("--skip-grant-tables", f"--log-error={at}/log", "--innodb-flush-log-at-trx-commit=0"),
+        ],
+        connect,
+    ):
+        yield connect
+
+
+@pytest.fixture(scope="session")
 def mongodb() -> Iterator[Any]:
     """A replica set of one, since a lone server has no transactions."""
     port = ports()
@@ -123,7 +142,8 @@ def new_database(
                 file.execute("PRAGMA journal_mode = WAL")
             return lambda: sqlite3.connect(tmp_path / name, timeout=60)
         is_mysql = issubclass(kind, cenotaph.MySQL)
-        connect = request.getfixturevalue("mysql" if is_mysql else "postgresql")
+        server = "mariadb" if kind.__name__ == "MariaDB" else "mysql" if is_mysql else "postgresql"
+        connect = request.getfixturevalue(server)
         with closing(connect()) as connection:
             if not is_mysql:
                 connection.autocommit = True

@@ -17,7 +17,7 @@ import pg from "pg";
 export const PATIENCE_MS = 100_000;
 
 const NOBODY = 65534;
-const TOKEN = "the-services-token";
+export const TOKEN = "the-services-token";
 const TABLES = ["orders", "notes"];
 const run = promisify(execFile);
 let nextPort = Number(process.env.FIRST_PORT ?? 20900);
@@ -88,6 +88,13 @@ export async function startCluster() {
   };
 }
 
+async function createTables(pool: pg.Pool) {
+  for (const table of TABLES) {
+    await pool.query(`CREATE TABLE ${table} (id text PRIMARY KEY, customer text)`);
+    await pool.query(`CREATE INDEX ON ${table} (customer)`);
+  }
+}
+
 export async function startPostgres() {
   const programs = `/usr/lib/postgresql/${readdirSync("/usr/lib/postgresql").sort().at(-1)}/bin`;
   const folder = mkdtempSync(join(tmpdir(), "postgres"));
@@ -99,14 +106,27 @@ export async function startPostgres() {
   await run(`${programs}/initdb`, ["-D", "data", "-U", "shop", "-N"], options);
   const words = ["-D", "data", "-k", folder, "-p", String(port), "-F"];
   const server = spawn(`${programs}/postgres`, words, { ...options, stdio: "ignore" });
-  const pool = new pg.Pool({ host: "127.0.0.1", port, user: "shop", database: "postgres" });
+  const open = (database: string) =>
+    new pg.Pool({ host: "127.0.0.1", port, user: "shop", database });
+  const pool = open("postgres");
   await soon(() => pool.query("SELECT 1").catch(() => false));
-  for (const table of TABLES) {
-    await pool.query(`CREATE TABLE ${table} (id text PRIMARY KEY, customer text)`);
-    await pool.query(`CREATE INDEX ON ${table} (customer)`);
-  }
+  await createTables(pool);
+  let databases = 0;
   return {
     pool,
+
+    /** Its connections are opened after the `first` statements. */
+    async newDatabase(first: string[]) {
+      const name = `shop${++databases}`;
+      await pool.query(`CREATE DATABASE ${name}`);
+      const early = open(name);
+      for (const statement of first) await early.query(statement);
+      await early.end();
+      const made = open(name);
+      await createTables(made);
+      return made;
+    },
+
     async stop() {
       await pool.end();
       server.kill();

@@ -43,8 +43,12 @@ class Shop implements Tables<Connection>, Kept.Expiry<Connection>, TestRoutes, A
   }
 
   Shop(Server server, int gatePort, int connections) throws Exception {
+    this(server, gatePort, server.newDatabase(connections));
+  }
+
+  Shop(Server server, int gatePort, HikariDataSource pool) throws Exception {
     this.server = server;
-    pool = server.newDatabase(connections);
+    this.pool = pool;
     String text = server == Server.POSTGRESQL ? "text" : "VARBINARY(128)";
     for (String table : List.of("orders", "notes", "ledger")) {
       execute("CREATE TABLE " + table + " (id VARCHAR(40) PRIMARY KEY, customer " + text + ")");

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,7 @@ class LocalFenceTest {
 
       pay.tampering = DOWN;
       stage.command(0, "store", "retire", "pay", "--reason", "It is gone", "--yes");
+      assertThat(cluster.look("/v1/stores").body()).contains("changing_to_gate");
       cluster.erase("bo");
     }
   }
@@ -69,6 +71,66 @@ class LocalFenceTest {
       assertThat(vouch(stage, before).get("vouched").asBoolean()).isFalse();
       assertThat(vouch(stage, with(before, "needs", 1)).get("vouched").asBoolean()).isTrue();
     }
+  }
+
+  @Test
+  void afterAFailoverAcknowledgementsWaitUntilTheOldServerIsDeclaredStopped(@TempDir Path dir)
+      throws Exception {
+    try (ServiceStage stage = new ServiceStage(dir, 1)) {
+      TestCluster cluster = stage.cluster;
+      MemoryService pay = stage.join("pay");
+      pay.server = "first";
+      turnLocal(stage, pay);
+      cluster.erase("early");
+      assertThat(vouch(stage, pay.local()).get("server").asText()).isEqualTo("first");
+
+      pay.server = "second";
+      pay.plant("ann", 1);
+      assertThat(askOnce(cluster, "ann").expect(503).body()).contains("pay");
+      soon().until(() -> pay.rows("ann").isEmpty());
+      soon().until(() -> alerts(cluster).contains("cenotaph store fence pay local"));
+      askOnce(cluster, "ann").expect(503);
+      assertThat(vouch(stage, pay.local()).get("server").asText()).isEqualTo("first");
+
+      stage.command(0, "store", "fence", "pay", "local");
+      cluster.erase("ann");
+      assertThat(vouch(stage, pay.local()).get("server").asText()).isEqualTo("second");
+      soon().until(() -> !alerts(cluster).contains("server_changed"));
+
+      // An old dump's guards are loaded, and its mark is not yet.
+      MemoryService.Backup now = pay.backup();
+      pay.restore(new MemoryService.Backup(now.mark(), now.progress(), Map.of(), Map.of()));
+      cluster.erase("bo");
+      assertThat(List.of(pay.guard("early"), pay.guard("ann"))).containsOnly(2L);
+    }
+  }
+
+  @Test
+  void guardsGoOnWhileTheEpochWaitsAndOneThatIsAheadEndsTheLocalFence(@TempDir Path dir)
+      throws Exception {
+    try (ServiceStage stage = new ServiceStage(dir, 1)) {
+      TestCluster cluster = stage.cluster;
+      MemoryService pay = stage.join("pay");
+      turnLocal(stage, pay);
+      pay.epochIsLocked = true;
+      stage.command(0, "store", "fence", "pay", "gate");
+      cluster.erase("bo");
+      assertThat(pay.guard(" epoch")).isEqualTo(2);
+      pay.epochIsLocked = false;
+      stage.command(0, "store", "fence", "pay", "gate", "--wait");
+      turnLocal(stage, pay);
+
+      // As if a recovery had forgotten her first erasure, and her reopening.
+      pay.write("ann", 3, () -> {});
+      cluster.erase("ann");
+      assertThat(pay.guard(" epoch")).isEqualTo(5);
+      assertThat(stage.command(0, "store", "fence", "pay", "local", "--wait")).contains("is gate");
+      assertThat(cluster.look("/v1/audit?type=store_fence_set").body()).contains("has forgotten");
+    }
+  }
+
+  private static String alerts(TestCluster cluster) {
+    return cluster.look("/v1/alerts").expect(200).body();
   }
 
   private static TestCluster.Answer askOnce(TestCluster cluster, String subject) {

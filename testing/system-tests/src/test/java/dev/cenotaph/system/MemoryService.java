@@ -41,6 +41,12 @@ final class MemoryService {
 
   volatile boolean offersLocalFence;
 
+  /** The name of its database's server, or null to show none, as a library of 0.6.0 does. */
+  volatile String server;
+
+  /** As in MySQL, while a write of a local fence is open. */
+  volatile boolean epochIsLocked;
+
   private final ReadWriteLock running = new ReentrantReadWriteLock(true);
   private final Striped<Lock> guardLocks = Striped.lazyWeakLock(4096);
   private final Map<String, Long> guards = new ConcurrentHashMap<>();
@@ -136,7 +142,11 @@ final class MemoryService {
     Map<String, Object> state =
         new TreeMap<>(Map.of("protocol", 1, "level", "fenced", "mark", mark, "progress", progress));
     if (offersLocalFence) {
-      state.put("local", local());
+      Map<String, Object> local = new TreeMap<>(local());
+      if (server != null) {
+        local.put("server", server);
+      }
+      state.put("local", local);
     }
     return Reply.of(state);
   }
@@ -147,12 +157,21 @@ final class MemoryService {
   }
 
   private synchronized Reply erase(JsonNode call) {
-    if (!call.get("expect").asText().equals(mark)) {
+    JsonNode local = call.path("local");
+    if (!call.get("expect").asText().equals(mark)
+        || (server != null && !local.path("server").asText(server).equals(server))
+        || (local.has("from") && local.get("from").asLong() != guard(" guarded"))) {
       return new Reply(409, "");
+    }
+    if (epochIsLocked && local.path("epoch").asLong() > guard(" epoch")) {
+      return new Reply(500, "");
     }
     mark = call.get("mark").asText();
     progress = call.get("progress").asText();
-    call.path("local").forEachEntry((name, number) -> guards.put(" " + name, number.asLong()));
+    if (local.isObject()) {
+      guards.merge(" epoch", local.get("epoch").asLong(), Math::max);
+      guards.put(" guarded", local.get("guarded").asLong());
+    }
     largestBatch.accumulateAndGet(call.get("targets").size(), Math::max);
     List<Object> results = new ArrayList<>();
     for (JsonNode target : call.get("targets")) {
@@ -167,7 +186,7 @@ final class MemoryService {
 
   private Object erase(String subject, long generation, int limit) {
     if (guard(subject) > generation) {
-      return Map.of("status", "done", "removed", 0);
+      return Map.of("status", "done", "removed", 0, "guard", guard(subject));
     }
     guards.put(subject, generation);
     List<Long> all = rows(subject);
