@@ -14,8 +14,11 @@
  *
  * A restore and a lossy failover are one step: another server has an earlier state. Hubs act on
  * any epoch and position that the authority has ever had, and their reports come late.
+ * With SERVERS, a second model takes this one's place. It is at the end of the file.
  * Each other name in an #ifdef takes one rule away.
  */
+
+#ifndef SERVERS
 
 #define local(e) ((e) % 2 == 0)
 #define generation(at) ((at) + 1)
@@ -156,3 +159,90 @@ end:
      }
   od
 }
+
+#else
+
+/*
+ * Two servers run at once, in one epoch: a primary and its writable replica, or a deposed primary
+ * and its heir. Each has a process that reads from it, and a dump may be loaded into either while it
+ * runs. The first fence erases the subject, and the others erase other subjects. The rules:
+ *
+ *  7. The authority NAMES one server. A hub vouches for no other, and no other's guards count.
+ *  8. An operator names another only once no process uses the old one.
+ *  9. A hub's call fails on any server but the one that it has seen, and unless GUARDED stands where
+ *     the hub has left it. The hub then goes on from what the database shows.
+ * 10. Each read checks that GUARDED has not fallen since the process last looked.
+ *
+ * A process may never hear from a hub again. It must have looked at its database between the last
+ * guard and a reload, which is the limit that docs/local-fence.md states.
+ */
+
+byte position, acknowledged, named, found;
+byte guarded[2], dump_guarded;
+bool guard[2], dump_guard;
+
+/* The server that the hubs' calls reach, and what the hub has seen. */
+byte reached, hub_server, hub_guarded;
+byte report_server, report_through;
+
+bool trusts[2];
+byte seen[2];
+
+active proctype world() {
+  byte s, at;
+end:
+  do
+  :: d_step { position < FENCES -> position++ }
+  :: d_step { reached = 1 - reached }
+  :: d_step { hub_server = reached; hub_guarded = guarded[reached] }
+  :: atomic {
+#ifndef CALL_ON_ANY_SERVER
+       reached == hub_server &&
+#endif
+#ifndef GUARDED_FROM_ANYWHERE
+       guarded[reached] == hub_guarded &&
+#endif
+       true ->
+       select(at : hub_guarded .. position);
+       guard[reached] = guard[reached] || (hub_guarded == 0 && at > 0);
+       guarded[reached] = at; hub_guarded = at;
+       report_server = hub_server; report_through = at; at = 0
+     }
+  :: d_step {
+       found = report_server;
+#ifdef FOLLOWS_A_FAILOVER
+       named = found;
+#endif
+       acknowledged =
+         (found == named && report_through > acknowledged -> report_through : acknowledged)
+     }
+  :: d_step { found != named && !trusts[named] -> named = found }
+
+  :: atomic {
+       select(s : 0 .. 1);
+       if
+       /* Replication. */
+       :: guarded[1 - s] > guarded[s] -> guard[s] = guard[1 - s]; guarded[s] = guarded[1 - s]
+       :: dump_guard = guard[s]; dump_guarded = guarded[s]
+       :: !trusts[s] || seen[s] >= guarded[s] -> guard[s] = dump_guard; guarded[s] = dump_guarded
+
+       /* The process is vouched for, looks, stops, and reads. */
+       ::
+#ifndef VOUCHES_FOR_ANY_SERVER
+          s == named &&
+#endif
+          guarded[s] >= position -> trusts[s] = true; seen[s] = guarded[s]
+       :: trusts[s] && guarded[s] >= seen[s] -> seen[s] = guarded[s]
+       :: trusts[s] = false; seen[s] = 0
+       ::
+#ifndef READ_IGNORES_GUARDED
+          guarded[s] >= seen[s] &&
+#endif
+          trusts[s] -> assert(guard[s] || acknowledged == 0)
+       fi;
+       s = 0
+     }
+  od
+}
+
+#endif
