@@ -17,6 +17,7 @@ Tx = TypeVar("Tx")
 _NO_TALLY = 1
 _NO_ROWS = 2
 _PER_DIGEST = 1 << 32
+_ALL_NEW = 2
 
 
 class Tally(Generic[Tx]):
@@ -40,6 +41,14 @@ class Tally(Generic[Tx]):
     def drop(self, tx: Tx, subject: str, generation: int) -> None:
         self._set(tx, subject, generation, _NO_TALLY)
 
+    def has_new_kept_rows(self, tx: Tx, subject: str, generation: int) -> bool:
+        """Whether it is known that no kept row is from before the subject's reopening."""
+        return self._database.guard(tx, _key(subject, generation, "kept")) == _ALL_NEW
+
+    def call_kept_rows_new(self, tx: Tx, subject: str, generation: int) -> None:
+        self._database.lock_guard(tx, _key(subject, generation, "kept"))
+        self._database.set_guard(tx, _key(subject, generation, "kept"), _ALL_NEW)
+
     def _present(self, tx: Tx, subject: str) -> int:
         """The number lies under a digest of the tables, since a later `count` may read others."""
         statements: list[str] = []
@@ -54,6 +63,6 @@ class Tally(Generic[Tx]):
         self._database.set_guard(tx, _key(subject, generation), tally)
 
 
-def _key(subject: str, generation: int) -> str:
+def _key(subject: str, generation: int, kind: str = "rows") -> str:
     """No subject's id has a space, and the hash keeps the key as short as one."""
-    return f"rows {generation} {hashlib.sha256(subject.encode()).hexdigest()}"
+    return f"{kind} {generation} {hashlib.sha256(subject.encode()).hexdigest()}"

@@ -35,6 +35,10 @@ _KEPT = (
     "The reopened subject has kept rows from before its erasure, which would pass for new ones."
     " Delete them, or give the person a new subject id"
 )
+_MAYBE_KEPT = (
+    "The subject was reopened under an earlier library, and its kept rows may be from before its"
+    " erasure. Delete those that are, and call the service's accept_rows"
+)
 _LOST = (
     "The subject's guard has changed during the write, after a rollback or a deadlock."
     " Nothing was written"
@@ -179,6 +183,7 @@ class Service(Generic[Tx]):
             try:
                 with self._database.transaction(Purpose.WRITE) as tx:
                     self._enter_locally(tx, claims, trust)
+                    self._note_kept_rows(tx, claims)
                     yield tx
                     self._check_again(tx, claims, trust)
                     self._leave(tx, claims, fenced=True)
@@ -196,6 +201,7 @@ class Service(Generic[Tx]):
                     self._enter(tx, claims)
                     if more := [one for one in tallied if self._tally.is_exceeded(tx, *one)]:
                         raise _Unexplained(more)
+                    self._note_kept_rows(tx, claims)
                     yield tx
                     self._check_again(tx, claims, None)
                     self._leave(tx, claims, fenced)
@@ -232,14 +238,37 @@ class Service(Generic[Tx]):
             current = now.generation == 1 or self._database.guard(tx, subject) == now.generation
             if not current and now.undated and self._has_rows(tx, subject):
                 raise Unavailable(_UNDATED)
-            if current and not now.undated and self._tally.is_exceeded(tx, subject, now.generation):
-                raise Unavailable(_UNEXPLAINED)
+            if current and not now.undated:
+                self._require_new_rows(tx, subject, now.generation)
             return Reading(now.generation, False, query(tx) if current else None)
 
     def accept_rows(self, subject: str) -> None:
         """Says that a reopened subject's rows are all new, though some did not come by `write`."""
         with self._database.transaction(Purpose.SWEEP) as tx:
-            self._tally.take(tx, subject, self._database.lock_guard(tx, checked(subject)))
+            self._accept(tx, subject, self._database.lock_guard(tx, checked(subject)))
+
+    def _accept(self, tx: Tx, subject: str, generation: int) -> None:
+        self._tally.take(tx, subject, generation)
+        self._tally.call_kept_rows_new(tx, subject, generation)
+
+    def _note_kept_rows(self, tx: Tx, claims: Sequence[tuple[str, int]]) -> None:
+        """If a reopened subject has none before a write, all later ones are new."""
+        for claim in claims:
+            if self._has_undated_kept_rows(tx, *claim) is False:
+                self._tally.call_kept_rows_new(tx, *claim)
+
+    def _has_undated_kept_rows(self, tx: Tx, subject: str, generation: int) -> bool | None:
+        """None if that is settled already. The library of 0.5.0 raised guards over kept rows."""
+        reopened = generation > 1 and generation % 2
+        if not reopened or self._tally.has_new_kept_rows(tx, subject, generation):
+            return None
+        return bool(self._retained(tx, subject))
+
+    def _require_new_rows(self, tx: Tx, subject: str, generation: int) -> None:
+        if self._tally.is_exceeded(tx, subject, generation):
+            raise Unavailable(_UNEXPLAINED)
+        if self._has_undated_kept_rows(tx, subject, generation):
+            raise Unavailable(_MAYBE_KEPT)
 
     def _trust(self) -> Standing | None:
         return self._local.trust() if self._local else None
@@ -305,8 +334,7 @@ class Service(Generic[Tx]):
             if not now.continues(trust):
                 return None
             if now.guard % 2:
-                if self._tally.is_exceeded(tx, subject, now.guard):
-                    raise Unavailable(_UNEXPLAINED)
+                self._require_new_rows(tx, subject, now.guard)
                 return Reading(now.guard, False, query(tx))
         # A reopening reaches the guard only with the subject's next write.
         return None if self._gate.has_reopened(subject) else Reading(now.guard, True, None)
@@ -431,7 +459,7 @@ class Service(Generic[Tx]):
                 removed += kept.delete_due(tx, subject, limit - removed)
         if generation % 2:
             # An operator has said which of a reopened subject's rows are to stay.
-            self._tally.take(tx, subject, generation)
+            self._accept(tx, subject, generation)
         return {"status": "done" if removed < limit else "more", "removed": removed}
 
     def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:
@@ -484,7 +512,6 @@ class Service(Generic[Tx]):
             return None
         with self._database.transaction(Purpose.READ) as tx:
             generation = self._database.guard(tx, subject)
-            if self._tally.is_exceeded(tx, subject, generation):
-                raise Unavailable(_UNEXPLAINED)
+            self._require_new_rows(tx, subject, generation)
             rows = self._export(tx, subject, cursor, PAGE_ROWS)
         return {"generation": generation, **page_of(rows)}

@@ -22,12 +22,13 @@ class Shop:
         kind: type[SqlDatabase],
         connect: Callable[[], Any],
         keeps: bool = False,
+        creates: bool = True,
     ) -> None:
         self._tables = (*TABLES, "ledger") if keeps else TABLES
         self.database = kind(connect)
         text = "VARBINARY(128)" if issubclass(kind, cenotaph.MySQL) else "TEXT"
         with closing(connect()) as connection:
-            for table in self._tables:
+            for table in self._tables if creates else ():
                 tx = connection.cursor()
                 tx.execute(f"CREATE TABLE {table} (id VARCHAR(40) PRIMARY KEY, customer {text})")
                 tx.execute(f"CREATE INDEX {table}_customer ON {table} (customer)")

@@ -220,3 +220,28 @@ def test_sqlite_in_autocommit_mode_keeps_its_writes(tmp_path: Path) -> None:
         shop = Shop(cenotaph.Gate("shop", [url], "any"), cenotaph.SQLite, connect)
         shop.write("ann")
         assert shop.stored("ann") == 2
+
+
+def test_a_database_of_0_6_opens_and_its_kept_rows_are_asked_about(tmp_path: Path) -> None:
+    def connect() -> sqlite3.Connection:
+        return sqlite3.connect(tmp_path / "db", 60)
+
+    with closing(connect()) as database:
+        database.executescript((Path(__file__).parent / "service-0.6.0.sql").read_text())
+    hub = Hub()
+    with hub.serving() as url:
+        shop = Shop(
+            cenotaph.Gate("shop", [url], "any"), cenotaph.SQLite, connect, keeps=True, creates=False
+        )
+        play = Player(hub, shop).play
+        play([{"fence": "local"}, {"audited": 1}, {"hub": {"generation": 2}}])
+        play([{"read": "live", "gives": 2}, {"write": "erased", "gives": "refused"}])
+        play([{"write": "reopened", "generation": 3, "gives": "written"}])
+        play([{"read": "reopened", "gives": 3}])
+
+        # The library of 0.5.0 would have left the same over a row from before the erasure.
+        play([{"write": "paying", "generation": 3, "gives": "written"}])
+        with pytest.raises(cenotaph.Unavailable, match="kept rows may be from before"):
+            shop.shown("paying")
+        shop.service.accept_rows("paying")
+        assert shop.shown("paying") == 4

@@ -30,6 +30,9 @@ const UNDATED =
 const UNEXPLAINED =
   "The reopened subject has more rows than its last write left, so a restore may have brought" +
   " erased ones back. Delete those that are old, and call the service's acceptRows";
+const MAYBE_KEPT =
+  "The subject was reopened under an earlier library, and its kept rows may be from before its" +
+  " erasure. Delete those that are, and call the service's acceptRows";
 const KEPT =
   "The reopened subject has kept rows from before its erasure, which would pass for new ones." +
   " Delete them, or give the person a new subject id";
@@ -176,6 +179,7 @@ export class Service<Tx> {
       try {
         return await this.#local!.database.transaction("write", async (tx) => {
           await this.#enterLocally(tx, ordered, trust);
+          await this.#noteKeptRows(tx, ordered);
           const result = await work(tx);
           await this.#leave(tx, ordered, true);
           return result;
@@ -202,6 +206,7 @@ export class Service<Tx> {
         return await this.database.transaction("write", async (tx) => {
           await this.#enter(tx, ordered);
           if (fenced) await this.#requireExplained(tx, ordered);
+          await this.#noteKeptRows(tx, ordered);
           const result = await work(tx);
           await this.#leave(tx, ordered, fenced);
           return result;
@@ -242,9 +247,7 @@ export class Service<Tx> {
       if (!current && undated && (await this.#hasRows(tx, subject))) {
         throw new Unavailable(UNDATED);
       }
-      if (current && !undated && (await this.#tally.isExceeded(tx, { subject, generation }))) {
-        throw new Unavailable(UNEXPLAINED);
-      }
+      if (current && !undated) await this.#requireNewRows(tx, { subject, generation });
       return { generation, erased, value: current ? await query(tx) : null };
     });
   }
@@ -253,8 +256,34 @@ export class Service<Tx> {
   acceptRows(subject: string): Promise<void> {
     return this.database.transaction("sweep", async (tx) => {
       const generation = await this.database.lockGuard(tx, checked(subject));
-      await this.#tally.take(tx, { subject, generation });
+      await this.#accept(tx, { subject, generation });
     });
+  }
+
+  async #accept(tx: Tx, claim: Claim): Promise<void> {
+    await this.#tally.take(tx, claim);
+    await this.#tally.callKeptRowsNew(tx, claim);
+  }
+
+  /** If a reopened subject has none before a write, all later ones are new. */
+  async #noteKeptRows(tx: Tx, claims: readonly Claim[]): Promise<void> {
+    for (const claim of claims) {
+      if ((await this.#hasUndatedKeptRows(tx, claim)) === false) {
+        await this.#tally.callKeptRowsNew(tx, claim);
+      }
+    }
+  }
+
+  /** Null if that is settled already. The library of 0.5.0 raised guards over kept rows. */
+  async #hasUndatedKeptRows(tx: Tx, claim: Claim): Promise<boolean | null> {
+    const reopened = claim.generation > 1 && claim.generation % 2 === 1;
+    if (!reopened || (await this.#tally.hasNewKeptRows(tx, claim))) return null;
+    return (await this.#retained(tx, claim.subject)).length > 0;
+  }
+
+  async #requireNewRows(tx: Tx, claim: Claim): Promise<void> {
+    if (await this.#tally.isExceeded(tx, claim)) throw new Unavailable(UNEXPLAINED);
+    if (await this.#hasUndatedKeptRows(tx, claim)) throw new Unavailable(MAYBE_KEPT);
   }
 
   async answerState(): Promise<object> {
@@ -336,8 +365,7 @@ export class Service<Tx> {
       const rows = await this.tables.export?.(tx, subject, cursor, PAGE_ROWS);
       if (!rows) return null;
       const generation = await this.database.guard(tx, subject);
-      if (await this.#tally.isExceeded(tx, { subject, generation }))
-        throw new Unavailable(UNEXPLAINED);
+      await this.#requireNewRows(tx, { subject, generation });
       return { generation, ...pageOf(rows) };
     });
   }
@@ -371,9 +399,7 @@ export class Service<Tx> {
       const generation = now.guard;
       if (!continues(now, trust)) return null;
       if (generation % 2 === 0) return { generation, erased: true, value: null };
-      if (await this.#tally.isExceeded(tx, { subject, generation })) {
-        throw new Unavailable(UNEXPLAINED);
-      }
+      await this.#requireNewRows(tx, { subject, generation });
       return { generation, erased: false, value: await query(tx) };
     });
     // A reopening reaches the guard only with the subject's next write.
@@ -477,7 +503,7 @@ export class Service<Tx> {
       if (removed < limit) removed += (await kept.deleteDue?.(tx, subject, limit - removed)) ?? 0;
     }
     // An operator has said which of a reopened subject's rows are to stay.
-    if (generation % 2 === 1) await this.#tally.take(tx, { subject, generation });
+    if (generation % 2 === 1) await this.#accept(tx, { subject, generation });
     return { status: removed < limit ? "done" : "more", removed };
   }
 

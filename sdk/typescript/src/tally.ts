@@ -7,10 +7,11 @@ import { overheard, tablesIn } from "./statements.js";
 const NO_TALLY = 1;
 const NO_ROWS = 2;
 const PER_DIGEST = 2 ** 32;
+const ALL_NEW = 2;
 
 /** No subject's id has a space, and the hash keeps the key as short as one. */
-const keyOf = ({ subject, generation }: Claim) =>
-  `rows ${generation} ${createHash("sha256").update(subject).digest("hex")}`;
+const keyOf = ({ subject, generation }: Claim, kind = "rows") =>
+  `${kind} ${generation} ${createHash("sha256").update(subject).digest("hex")}`;
 
 /**
  * How many rows each reopened subject had when its last write committed. Every write of a fenced
@@ -38,6 +39,16 @@ export class Tally<Tx> {
 
   drop(tx: Tx, claim: Claim): Promise<void> {
     return this.#set(tx, claim, NO_TALLY);
+  }
+
+  /** Whether it is known that no kept row is from before the subject's reopening. */
+  async hasNewKeptRows(tx: Tx, claim: Claim): Promise<boolean> {
+    return (await this.database.guard(tx, keyOf(claim, "kept"))) === ALL_NEW;
+  }
+
+  async callKeptRowsNew(tx: Tx, claim: Claim): Promise<void> {
+    await this.database.lockGuard(tx, keyOf(claim, "kept"));
+    await this.database.setGuard(tx, keyOf(claim, "kept"), ALL_NEW);
   }
 
   /** The number lies under a digest of the tables, since a later `count` may read others. */

@@ -124,3 +124,22 @@ test("the hubs share the time of a hasty read", async (t) => {
   t.mock.method(Math, "random", () => 0);
   await soon(() => new Gate("shop", hubs, "any").hasReopened("ann"));
 });
+
+test("kept rows under a guard that an earlier library raised are asked about", async (t) => {
+  const hub = await playHub(t);
+  hub.says.generation = 3;
+  const pool = await postgres.newDatabase(["CREATE TABLE ledger AS SELECT 'ann' AS customer"]);
+  t.after(() => pool.end());
+  const count = async (tx: Json, subject: string) =>
+    (await tx.query("SELECT FROM ledger WHERE customer = $1", [subject])).rowCount;
+  const kept = [{ table: "ledger", why: "Tax law", count }];
+  const { service } = await openShop(new Gate("shop", [hub.url], "any"), pool, { kept });
+  const shown = async (id: string) => (await service.read(id, (tx) => count(tx, id))).value;
+  await pool.query("INSERT INTO cenotaph_guard VALUES ('ann', 3)");
+
+  await service.write("bo", 3, (tx) => tx.query("INSERT INTO ledger VALUES ('bo')"));
+  assert.equal(await shown("bo"), 1);
+  await assert.rejects(shown("ann"), /kept rows may be from before/);
+  await service.acceptRows("ann");
+  assert.equal(await shown("ann"), 1);
+});

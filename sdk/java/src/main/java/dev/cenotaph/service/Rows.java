@@ -56,7 +56,7 @@ record Rows(Database database, Guards guards, Tally tally, Tables<Connection> ta
     }
     if (!Claim.isTombstone(target.generation())) {
       // An operator has said which of a reopened subject's rows are to stay.
-      tally.take(tx, target);
+      accept(tx, target);
     }
     return new Removal(removed < limit ? "done" : "more", removed, target.generation());
   }
@@ -72,14 +72,9 @@ record Rows(Database database, Guards guards, Tally tally, Tables<Connection> ta
     }
   }
 
-  /** It waits for the subject's open write, and counts what that has left. */
-  void takeTally(Claim written) throws SQLException {
-    database.sweep(
-        tx -> {
-          if (guards.lock(tx, written.subject()) == written.generation()) {
-            tally.take(tx, written);
-          }
-          return true;
-        });
+  /** The transaction holds the subject's guard. */
+  void accept(Connection tx, Claim reopened) throws SQLException {
+    tally.take(tx, reopened);
+    tally.callKeptRowsNew(tx, reopened);
   }
 }

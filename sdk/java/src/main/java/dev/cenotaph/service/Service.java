@@ -158,7 +158,12 @@ public final class Service implements AutoCloseable {
 
   /** Says that a reopened subject's rows are all new, though some were not fenced. */
   public void acceptRows(String subject) throws SQLException {
-    rows.takeTally(new Claim(subject, rows.database().read(tx -> rows.guards().get(tx, subject))));
+    rows.database()
+        .sweep(
+            tx -> {
+              rows.accept(tx, new Claim(subject, rows.guards().lock(tx, Claim.checked(subject))));
+              return true;
+            });
   }
 
   /** Ends its threads. */

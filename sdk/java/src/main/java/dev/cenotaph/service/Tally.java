@@ -15,6 +15,7 @@ import java.util.HexFormat;
 record Tally(Guards guards, Tables<Connection> tables) {
   private static final long NO_TALLY = 1;
   private static final long NO_ROWS = 2;
+  private static final long ALL_NEW = 2;
   private static final int LOOKS = 3;
   private static final int ROW_BITS = 32;
   private static final int DIGEST_MASK = (1 << 20) - 1;
@@ -53,6 +54,11 @@ record Tally(Guards guards, Tables<Connection> tables) {
     guards.put(tx, key(claim), NO_TALLY);
   }
 
+  /** The other libraries look for this, since an earlier one of theirs made no such check. */
+  void callKeptRowsNew(Connection tx, Claim claim) throws SQLException {
+    guards.put(tx, key("kept", claim), ALL_NEW);
+  }
+
   /** The number lies under a digest of the tables, since a later count may read others. */
   private long present(Connection tx, String subject) throws SQLException {
     Statements statements = new Statements();
@@ -61,11 +67,15 @@ record Tally(Guards guards, Tables<Connection> tables) {
     return (digest << ROW_BITS) + NO_ROWS + rows;
   }
 
-  /** No subject's id has a space, and the hash keeps the key as short as one. */
   private static String key(Claim claim) {
+    return key("rows", claim);
+  }
+
+  /** No subject's id has a space, and the hash keeps the key as short as one. */
+  private static String key(String kind, Claim claim) {
     try {
       byte[] hash = MessageDigest.getInstance("SHA-256").digest(claim.subject().getBytes(UTF_8));
-      return "rows " + claim.generation() + " " + HexFormat.of().formatHex(hash);
+      return kind + " " + claim.generation() + " " + HexFormat.of().formatHex(hash);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every JVM has SHA-256", e);
     }

@@ -177,6 +177,7 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
     }
     for (Claim claim : low) {
       rows.guards().set(tx, claim.subject(), claim.generation());
+      rows.tally().callKeptRowsNew(tx, claim);
     }
   }
 

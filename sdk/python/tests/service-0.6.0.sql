@@ -1,0 +1,28 @@
+-- A service's database, as the library and the hubs of 0.6.0 left it under a local fence.
+BEGIN TRANSACTION;
+CREATE TABLE cenotaph_guard (subject TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID;
+INSERT INTO "cenotaph_guard" VALUES(' epoch',2);
+INSERT INTO "cenotaph_guard" VALUES(' guarded',6102444);
+INSERT INTO "cenotaph_guard" VALUES('erased',2);
+INSERT INTO "cenotaph_guard" VALUES('paying',3);
+INSERT INTO "cenotaph_guard" VALUES('reopened',3);
+INSERT INTO "cenotaph_guard" VALUES('rows 3 6b45d21704c9a8eb8c6c426ccbed0b35deaca29c5d9b08902b47574f03dabec7',1921568368230404);
+INSERT INTO "cenotaph_guard" VALUES('rows 3 d050aeb86e2df908a2cfe14d94d675812e798633d6e53367fe5150d5cec5d5b0',1921568368230403);
+CREATE TABLE cenotaph_state (id INTEGER PRIMARY KEY CHECK (id = 1), mark TEXT NOT NULL, progress TEXT NOT NULL);
+INSERT INTO "cenotaph_state" VALUES(1,'00000000-0000-0000-56f7-4ba4368d6dbc','1:CjgBA4OAgICAgICABIOAgICAgICABPyq8MXYucylCPyq8MXYucylCIGAgICAgICAEIGAgICAgICAEA==');
+CREATE TABLE cenotaph_unanswered (id VARCHAR(36) PRIMARY KEY, subject VARCHAR(128) NOT NULL, generation BIGINT NOT NULL, taken_until BIGINT NOT NULL);
+INSERT INTO "cenotaph_unanswered" VALUES('117f994a86eb40a1ba182b34d4899e0e','erased',1,0);
+CREATE TABLE ledger (id VARCHAR(40) PRIMARY KEY, customer TEXT);
+INSERT INTO "ledger" VALUES('93eae9caee454a09b3215d0372ac709e','live');
+INSERT INTO "ledger" VALUES('be8b656f03314bc1ad2bc7b10f52074c','paying');
+CREATE TABLE notes (id VARCHAR(40) PRIMARY KEY, customer TEXT);
+INSERT INTO "notes" VALUES('60fc963f3e7e4f6098c4ddf7586ea45e','live');
+INSERT INTO "notes" VALUES('new','reopened');
+INSERT INTO "notes" VALUES('52670102d665468bb4000604d066e3c8','paying');
+CREATE TABLE orders (id VARCHAR(40) PRIMARY KEY, customer TEXT);
+INSERT INTO "orders" VALUES('27611a5ec1404a688b997c53232e4dfc','live');
+INSERT INTO "orders" VALUES('d967be6f16774f129c1536c493c529b2','paying');
+CREATE INDEX orders_customer ON orders (customer);
+CREATE INDEX notes_customer ON notes (customer);
+CREATE INDEX ledger_customer ON ledger (customer);
+COMMIT;
