@@ -43,7 +43,7 @@ class OpenBugsTest {
       shop.execute("INSERT INTO notes VALUES ('erased', 'ann')");
 
       KnownBug.expectedToFail(
-          "tally-1",
+          "outnumbered-1",
           () -> assertThatThrownBy(() -> shop.shown("ann")).isInstanceOf(UnavailableException.class));
     }
   }
