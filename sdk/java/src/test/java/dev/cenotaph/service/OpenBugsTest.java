@@ -18,9 +18,9 @@ class OpenBugsTest {
             new Shop(Server.POSTGRESQL, gate.port()) {
               @Override
               public long count(Connection tx, String subject) throws SQLException {
-                String joined =
-                    "SELECT 1 FROM orders JOIN addresses USING (id) WHERE customer = ?";
-                return super.count(tx, subject) + Database.query(tx, row -> 1, joined, subject).size();
+                String joined = "SELECT 1 FROM orders JOIN addresses USING (id) WHERE customer = ?";
+                return super.count(tx, subject)
+                    + Database.query(tx, row -> 1, joined, subject).size();
               }
             }) {
       shop.execute("CREATE TABLE addresses AS SELECT '1' AS id, '2 Elm Road' AS street");
@@ -44,7 +44,8 @@ class OpenBugsTest {
 
       KnownBug.expectedToFail(
           "outnumbered-1",
-          () -> assertThatThrownBy(() -> shop.shown("ann")).isInstanceOf(UnavailableException.class));
+          () ->
+              assertThatThrownBy(() -> shop.shown("ann")).isInstanceOf(UnavailableException.class));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.FenceModes;
@@ -18,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets every erased subject's guard in a service with a local fence, in the order of the fence log,
- * for one incarnation. It deletes nothing, so neither a pause nor a huge subject holds it up. One
- * step runs at a time.
+ * for one incarnation. It deletes nothing, so neither a pause nor a huge subject holds it up, and
+ * it goes on past a guard that is blocked. One step runs at a time.
  */
 final class GuardPass {
   private static final Logger LOG = LoggerFactory.getLogger(GuardPass.class);
@@ -38,6 +39,11 @@ final class GuardPass {
 
   /** -1 until it has been read from the store. */
   private volatile long through = -1;
+
+  /** No less. Every erasure up to here has its guard, or is blocked. */
+  private volatile long tried;
+
+  private final BlockedGuards blocked = new BlockedGuards();
 
   /** The authority's word and the store's epoch, as they were in the last step. */
   private volatile LocalFence followed = LocalFence.getDefaultInstance();
@@ -72,7 +78,11 @@ final class GuardPass {
       return true;
     }
     boolean guarding = inUse && !atTheGate(order);
-    if (guarding && ahead == 0 && (through < setting.horizon().getAsLong() || !high.isEmpty())) {
+    if (guarding
+        && ahead == 0
+        && (!high.isEmpty()
+            || blocked.due().isPresent()
+            || (blocked.all().isEmpty() ? through : tried) < setting.horizon().getAsLong())) {
       return true;
     }
     // The authority notes a server's name only from feature level 7.
@@ -120,6 +130,7 @@ final class GuardPass {
       barrier.run();
       through =
           store.shownLocal().map(it -> Guarded.position(it.guarded(), setting.fences())).orElse(0L);
+      tried = through;
     }
     LocalFence order = order();
     long wanted = FenceModes.epoch(order);
@@ -137,14 +148,17 @@ final class GuardPass {
     if (!order.hasAwaitedFrom() && epochSeen <= wanted && through < horizon && ahead == 0) {
       return Optional.empty();
     }
-    return Optional.of(
+    GuardReport.Store.Builder news =
         GuardReport.Store.newBuilder()
             .setName(setting.listed().get().getName())
             .setEpoch(epochSeen)
             .setThrough(setting.fences().headAt(through))
             .setServer(store.server())
-            .setGuardAhead(ahead)
-            .build());
+            .setGuardAhead(ahead);
+    if (tried > through) {
+      news.setTried(setting.fences().headAt(tried)).setBlocked(blocked.all().toMessage());
+    }
+    return Optional.of(news.build());
   }
 
   private boolean lacksEpoch(LocalFence order) {
@@ -176,18 +190,44 @@ final class GuardPass {
 
   private void advance(long horizon, long epoch, Runnable barrier) throws StoreFailure {
     lookForGuardsAhead(barrier);
-    long last = through;
-    if (ahead == 0 && through < horizon) {
-      last = Math.min(horizon, through + setting.opener().open().can().batch());
-      // After a recovery, no process may be vouched for before these guards have been looked at.
-      guard(erasedThrough(last), epoch, caughtUp ? last : through);
-      lookForGuardsAhead(barrier);
+    if (ahead == 0) {
+      long last = Math.min(horizon, tried + setting.opener().open().can().batch());
+      Optional<Positions> batch =
+          tried < last ? Optional.of(Positions.range(tried + 1, last)) : blocked.due();
+      if (batch.isPresent()) {
+        attempt(batch.get(), epoch);
+        lookForGuardsAhead(barrier);
+      }
     }
-    long reached = ahead == 0 ? last : Math.min(through, ahead - 1);
+    if (ahead != 0) {
+      tried = Math.min(Math.min(through, tried), ahead - 1);
+      blocked.clear();
+    }
+    long reached = Positions.range(1, tried).minus(blocked.all()).watermark();
     if (reached != through) {
       guard(List.of(), epoch, reached);
     }
     caughtUp |= through >= horizon;
+  }
+
+  private void attempt(Positions batch, long epoch) throws StoreFailure {
+    // After a recovery, no process may be vouched for before the first guards have been looked at.
+    boolean next = caughtUp && batch.contains(through + 1);
+    try {
+      guard(erasedAt(batch), epoch, next ? batch.last() : through);
+      blocked.passed(batch);
+    } catch (StoreFailure e) {
+      // This throws if the store is down, or has been restored.
+      store.check();
+      if (blocked.all().isEmpty()) {
+        LOG.warn(
+            "Cannot yet set some guards of {}: {}",
+            setting.listed().get().getName(),
+            e.getMessage());
+      }
+      blocked.failed(batch);
+    }
+    tried = Math.max(tried, batch.last());
   }
 
   private void lookForGuardsAhead(Runnable barrier) {
@@ -221,9 +261,10 @@ final class GuardPass {
         && Math.max(FenceModes.FIRST_EPOCH, epoch()) == FenceModes.epoch(order);
   }
 
-  private List<Erased> erasedThrough(long last) {
+  /** The batch is one range. */
+  private List<Erased> erasedAt(Positions batch) {
     return setting.standing(
-        setting.fences().read(through + 1, last).stream()
+        setting.fences().read(batch.last() - batch.size() + 1, batch.last()).stream()
             .filter(fence -> Generations.isTombstone(fence.getGeneration()))
             .map(Fence::getSubject));
   }

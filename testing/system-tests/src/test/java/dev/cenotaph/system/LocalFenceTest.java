@@ -129,6 +129,28 @@ class LocalFenceTest {
     }
   }
 
+  @Test
+  void oneOpenTransactionHoldsUpOnlyItsOwnSubjectsAcknowledgement(@TempDir Path dir)
+      throws Exception {
+    try (ServiceStage stage = new ServiceStage(dir, 1)) {
+      TestCluster cluster = stage.cluster;
+      MemoryService pay = stage.join("pay");
+      turnLocal(stage, pay);
+      pay.busy = "ann";
+      askOnce(cluster, "ann").expect(503);
+
+      cluster.erase("bo");
+      assertThat(pay.guard("bo")).isEqualTo(2);
+      askOnce(cluster, "ann").expect(503);
+      assertThat(vouch(stage, pay.local()).get("vouched").asBoolean()).isFalse();
+
+      pay.busy = null;
+      cluster.erase("ann");
+      assertThat(pay.guard("ann")).isEqualTo(2);
+      soon().until(() -> vouch(stage, pay.local()).get("vouched").asBoolean());
+    }
+  }
+
   private static String alerts(TestCluster cluster) {
     return cluster.look("/v1/alerts").expect(200).body();
   }

@@ -44,6 +44,9 @@ final class MemoryService {
   /** The name of its database's server, or null to show none, as a library of 0.6.0 does. */
   volatile String server;
 
+  /** A subject whose open transaction makes each call that names it fail. */
+  volatile String busy;
+
   /** As in MySQL, while a write of a local fence is open. */
   volatile boolean epochIsLocked;
 
@@ -163,7 +166,8 @@ final class MemoryService {
         || (local.has("from") && local.get("from").asLong() != guard(" guarded"))) {
       return new Reply(409, "");
     }
-    if (epochIsLocked && local.path("epoch").asLong() > guard(" epoch")) {
+    if ((epochIsLocked && local.path("epoch").asLong() > guard(" epoch"))
+        || call.get("targets").findValuesAsText("subject").contains(busy)) {
       return new Reply(500, "");
     }
     mark = call.get("mark").asText();

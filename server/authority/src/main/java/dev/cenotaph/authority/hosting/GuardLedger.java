@@ -10,6 +10,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.stores.DirectiveLedger;
 import dev.cenotaph.authority.stores.Registry;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.FenceModes;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
@@ -73,7 +74,7 @@ public final class GuardLedger {
     Map<String, Long> next = new TreeMap<>(guarded);
     for (GuardReport.Store said : report.getStoresList()) {
       Registration store = registry.store(said.getName());
-      LogHead head = said.getThrough();
+      LogHead head = said.hasTried() ? said.getTried() : said.getThrough();
       // A report from before a recovery may be of fences that the log no longer has.
       if (store != null
           && store.hasHosting()
@@ -136,7 +137,13 @@ public final class GuardLedger {
     }
     next.computeIfPresent(
         store, (same, before) -> Math.max(before, said.getThrough().getPosition()));
-    set(store, fence);
+    Positions later =
+        Positions.from(fence.getOutOfOrder())
+            .plus(
+                Positions.range(1, said.getTried().getPosition())
+                    .minus(Positions.from(said.getBlocked())))
+            .minus(Positions.range(1, next.getOrDefault(store, log.position())));
+    set(store, later.isEmpty() ? fence.clearOutOfOrder() : fence.setOutOfOrder(later.toMessage()));
   }
 
   /** In a recovery. A store that any survivor awaits is awaited until a hub has looked at it. */

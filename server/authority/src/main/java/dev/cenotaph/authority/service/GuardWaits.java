@@ -1,19 +1,20 @@
 package dev.cenotaph.authority.service;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.function.Predicate;
 
 /**
  * Waits for the guards of the services with a local fence. A wait goes on while they advance. Once
  * they have stalled, nobody waits until they move again, so a service that is down costs each
- * caller no time.
+ * caller no time. One that sets its guards past a blocked one is not down.
  */
 public final class GuardWaits {
   /** Longer than a guard may wait for its lock. */
@@ -24,7 +25,7 @@ public final class GuardWaits {
 
   private final Loop loop;
   private final Replica replica;
-  private final NavigableMap<Long, List<CompletableFuture<Void>>> waiting = new TreeMap<>();
+  private final Map<CompletableFuture<Void>, Positions> waiting = new HashMap<>();
   private long stalledAt = -1;
 
   GuardWaits(Loop loop, Replica replica) {
@@ -34,26 +35,26 @@ public final class GuardWaits {
   }
 
   /**
-   * Gives the stores that still lack a guard up to a position, once there is none or the wait is
-   * over. This node must have applied that position. Any thread may call.
+   * Gives the stores that still lack one of these erasures' guards, once there is none or the wait
+   * is over. This node must have applied their positions. Any thread may call.
    */
-  CompletableFuture<List<String>> await(long position) {
-    if (view().awaitedGuards(position).isEmpty()) {
+  CompletableFuture<List<String>> await(Positions erasures) {
+    if (view().awaitedGuards(erasures).isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     CompletableFuture<Void> over = new CompletableFuture<>();
     loop.execute(
         () -> {
-          waiting.computeIfAbsent(position, first -> new ArrayList<>()).add(over);
+          waiting.put(over, erasures);
           release();
-          watch(position, over, through(), MOST_ROUNDS);
+          watch(over, through(), MOST_ROUNDS);
         });
-    return over.thenApply(ended -> view().awaitedGuards(position));
+    return over.thenApply(ended -> view().awaitedGuards(erasures));
   }
 
-  /** Like {@link #await}, but it fails unless every store has the guards. */
+  /** Like {@link #await}, but it fails unless every store has every guard up to the position. */
   public CompletableFuture<Void> require(long position) {
-    return await(position).thenAccept(GuardWaits::requireNone);
+    return await(Positions.range(1, position)).thenAccept(GuardWaits::requireNone);
   }
 
   static void requireNone(List<String> awaited) {
@@ -67,11 +68,10 @@ public final class GuardWaits {
     }
   }
 
-  private void watch(long position, CompletableFuture<Void> over, long before, int rounds) {
-    if (before == stalledAt || rounds == 0) {
+  private void watch(CompletableFuture<Void> over, long before, int rounds) {
+    if (rounds == 0 || (before == stalledAt && !outOfOrder())) {
       over.complete(null);
-      waiting.computeIfPresent(
-          position, (same, all) -> all.removeIf(Future::isDone) && all.isEmpty() ? null : all);
+      waiting.remove(over);
     } else if (!over.isDone()) {
       loop.schedule(
           STALL,
@@ -79,7 +79,7 @@ public final class GuardWaits {
             if (!over.isDone()) {
               long now = through();
               stalledAt = now == before ? now : stalledAt;
-              watch(position, over, now, rounds - 1);
+              watch(over, now, rounds - 1);
             }
           });
     }
@@ -87,11 +87,25 @@ public final class GuardWaits {
 
   private void release() {
     if (!waiting.isEmpty()) {
-      long through = through();
-      while (!waiting.isEmpty() && waiting.firstKey() <= through) {
-        waiting.pollFirstEntry().getValue().forEach(over -> over.complete(null));
-      }
+      List<CompletableFuture<Void>> guarded =
+          replica
+              .read(
+                  view -> List.copyOf(Maps.filterValues(waiting, isGuardedIn(view)::test).keySet()))
+              .orElse(List.of());
+      guarded.forEach(waiting::remove);
+      guarded.forEach(over -> over.complete(null));
     }
+  }
+
+  private static Predicate<Positions> isGuardedIn(View view) {
+    long through = view.guardedThrough();
+    boolean outOfOrder = view.guardsOutOfOrder();
+    return erasures ->
+        erasures.last() <= through || (outOfOrder && view.awaitedGuards(erasures).isEmpty());
+  }
+
+  private boolean outOfOrder() {
+    return replica.read(View::guardsOutOfOrder).orElse(false);
   }
 
   private long through() {

@@ -108,28 +108,42 @@ final class Operations implements Authority {
       List<EraseResult> results, Consumer<List<String>> checkAwaited) {
     return controls
         .guards()
-        .await(results.stream().mapToLong(EraseResult::getErasureId).max().orElse(0))
+        .await(
+            Positions.of(
+                results.stream()
+                    .mapToLong(EraseResult::getErasureId)
+                    .filter(id -> id > 0)
+                    .toArray()))
         .thenApply(
             awaited -> {
               checkAwaited.accept(awaited);
-              long through =
-                  awaited.isEmpty()
-                      ? Long.MAX_VALUE
-                      : controls.peek(View::guardedThrough).orElse(0L);
               return results.stream()
                   .map(
                       result ->
-                          result.getErasureId() > through
+                          !awaited.isEmpty() && awaitsGuards(result.getErasureId())
                               ? result.toBuilder().setAwaitsGuards(true).build()
                               : result)
                   .toList();
             });
   }
 
-  /** Tells the listeners of positions, and gives the results with ids in their place. */
+  private boolean awaitsGuards(long position) {
+    return position > 0
+        && controls.peek(view -> !view.awaitedGuards(position).isEmpty()).orElse(true);
+  }
+
+  /**
+   * Tells the listeners of positions, and gives the results with ids in their place. They take one
+   * for all before it, so they hear of none whose guard was set out of order.
+   */
   private List<EraseResult> announce(List<EraseResult> results) {
+    long inOrder =
+        controls
+            .peek(view -> view.guardsOutOfOrder() ? view.guardedThrough() : Long.MAX_VALUE)
+            .orElse(0L);
     results.stream()
         .filter(result -> result.getErasureId() > 0 && !result.getAwaitsGuards())
+        .filter(result -> result.getErasureId() <= inOrder)
         .max(
             Comparator.comparingLong(EraseResult::getErasureId)
                 .thenComparing(EraseResult::getCreated))

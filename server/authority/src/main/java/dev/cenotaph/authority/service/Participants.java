@@ -220,7 +220,9 @@ public final class Participants {
         "An epoch is out of range");
     GuardReport.Builder taken = report.toBuilder();
     if (replica.read(view -> view.controls().level() < Levels.OF_0_7).orElse(false)) {
-      taken.getStoresBuilderList().forEach(store -> store.clearServer().clearGuardAhead());
+      taken
+          .getStoresBuilderList()
+          .forEach(store -> store.clearServer().clearGuardAhead().clearBlocked().clearTried());
     }
     return replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)
         ? CompletableFuture.completedFuture(null)

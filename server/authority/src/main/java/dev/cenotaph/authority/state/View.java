@@ -31,6 +31,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.LocalFence;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.NodeRelease;
 import dev.cenotaph.protocol.v1.ShardTable;
@@ -333,15 +334,35 @@ public final class View {
     return page;
   }
 
-  /** The services with a local fence that lack a guard at or before this position. */
+  /** The services with a local fence that lack the guard of the erasure at this position. */
   public List<String> awaitedGuards(long position) {
-    return guarded.entrySet().stream()
-        .filter(store -> store.getValue() < position && !isRetired(store.getKey()))
-        .map(Map.Entry::getKey)
+    return awaitedGuards(Positions.of(position));
+  }
+
+  /** Those that lack any of these. */
+  public List<String> awaitedGuards(Positions erasures) {
+    return guarded.keySet().stream()
+        .filter(store -> !isRetired(store))
+        .filter(store -> !erasures.minus(guardsOf(store)).isEmpty())
         .toList();
   }
 
-  /** The position through which no guard is awaited. No later erasure is acknowledged. */
+  private Positions guardsOf(String store) {
+    return Positions.range(1, guarded.getOrDefault(store, 0L))
+        .plus(Positions.from(localFence(store).getOutOfOrder()));
+  }
+
+  /** Whether a service's guards go on past one that is blocked. */
+  public boolean guardsOutOfOrder() {
+    return guarded.keySet().stream()
+        .anyMatch(store -> !isRetired(store) && localFence(store).hasOutOfOrder());
+  }
+
+  private LocalFence localFence(String store) {
+    return directives.getOrDefault(store, Directives.getDefaultInstance()).getLocalFence();
+  }
+
+  /** The position through which no guard is awaited. */
   public long guardedThrough() {
     return guarded.entrySet().stream()
         .filter(store -> !isRetired(store.getKey()))
