@@ -1,0 +1,19 @@
+# The fence at the commit
+
+Java's fence locked the guard once, and took that lock to last. A rollback to a savepoint and a caught deadlock both release it, and the transaction goes on (localfence-1, 2 and 25). The tally was taken in a later transaction, which could give up or race (localfence-9 and 22).
+
+| Option | Verdict |
+|---|---|
+| Fence again after each rollback to a savepoint | It misses the caught deadlock, of which Spring hears nothing. |
+| Forbid `NESTED`, and say not to catch errors | It is a warning, and apps do both. |
+| **Lock each guard again as the last step** | Chosen. If the guard still has the fence's value, no sweep has passed, and the new lock holds the next one off. |
+
+The same statement reads the epoch, the server and `guarded`, and the tally is taken there. TypeScript makes no last check: it begins its own transactions on PostgreSQL, where a caught error can only roll back, and it already notices that.
+
+`Service.fence` is gone, because a call that returns before the work cannot check the commit. Keeping it would have kept the bugs for its callers.
+
+The first plan was to check in Spring's `beforeCommit` alone. But an app's own `BEFORE_COMMIT` listener runs later, and its rows would exceed the tally and fail the subject's reads. `beforeCompletion` swallows exceptions. So a listener of the transaction manager checks once more, if there is a tally or a later `write`. The plan was also to stop dropping the tally during a write, but the write's own rows would then fail a read inside it.
+
+## Cost
+
+A write takes one more round trip: two statements of the library's instead of one.
