@@ -17,3 +17,13 @@ The first plan was to check in Spring's `beforeCommit` alone. But an app's own `
 ## Cost
 
 A write takes one more round trip: two statements of the library's instead of one.
+
+`BusySubjectBench` has sixteen writers of one subject, each inserting two rows. These are the medians of six rounds, as shares of the unfenced rate, on four cores that other tests were using. Rounds differed by up to 20 points with the check, and by more without it.
+
+| Server | Without the last check | With it | With an exclusive lock |
+|---|---|---|---|
+| PostgreSQL | 46% | 33% | 6% |
+| MySQL | 50% | 33% | 7% |
+| MariaDB | 60% | 38% | 10% |
+
+So the check costs about a third of the rate of the smallest writes when the CPU is the limit. The 68% of 0.6.0 was measured on eight cores, and is not comparable.

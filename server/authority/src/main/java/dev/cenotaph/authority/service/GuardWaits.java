@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.service;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
@@ -23,9 +25,11 @@ public final class GuardWaits {
   private static final int MOST_ROUNDS = 3;
   private static final int NAMED = 5;
 
+  private record Wait(Positions erasures, CompletableFuture<Void> over) {}
+
   private final Loop loop;
   private final Replica replica;
-  private final Map<CompletableFuture<Void>, Positions> waiting = new HashMap<>();
+  private final Set<Wait> waiting = new HashSet<>();
   private long stalledAt = -1;
 
   GuardWaits(Loop loop, Replica replica) {
@@ -45,9 +49,10 @@ public final class GuardWaits {
     CompletableFuture<Void> over = new CompletableFuture<>();
     loop.execute(
         () -> {
-          waiting.put(over, erasures);
+          Wait wait = new Wait(erasures, over);
+          waiting.add(wait);
           release();
-          watch(over, through(), MOST_ROUNDS);
+          watch(wait, through(), MOST_ROUNDS);
         });
     return over.thenApply(ended -> view().awaitedGuards(erasures));
   }
@@ -68,10 +73,11 @@ public final class GuardWaits {
     }
   }
 
-  private void watch(CompletableFuture<Void> over, long before, int rounds) {
+  private void watch(Wait wait, long before, int rounds) {
+    CompletableFuture<Void> over = wait.over;
     if (rounds == 0 || (before == stalledAt && !outOfOrder())) {
       over.complete(null);
-      waiting.remove(over);
+      waiting.remove(wait);
     } else if (!over.isDone()) {
       loop.schedule(
           STALL,
@@ -79,7 +85,7 @@ public final class GuardWaits {
             if (!over.isDone()) {
               long now = through();
               stalledAt = now == before ? now : stalledAt;
-              watch(over, now, rounds - 1);
+              watch(wait, now, rounds - 1);
             }
           });
     }
@@ -87,21 +93,17 @@ public final class GuardWaits {
 
   private void release() {
     if (!waiting.isEmpty()) {
-      List<CompletableFuture<Void>> guarded =
-          replica
-              .read(
-                  view -> List.copyOf(Maps.filterValues(waiting, isGuardedIn(view)::test).keySet()))
-              .orElse(List.of());
+      List<Wait> guarded = replica.read(view -> waiting.stream().filter(isGuardedIn(view)).toList()).orElse(List.of());
       guarded.forEach(waiting::remove);
-      guarded.forEach(over -> over.complete(null));
+      guarded.forEach(wait -> wait.over.complete(null));
     }
   }
 
-  private static Predicate<Positions> isGuardedIn(View view) {
+  private static Predicate<Wait> isGuardedIn(View view) {
     long through = view.guardedThrough();
     boolean outOfOrder = view.guardsOutOfOrder();
-    return erasures ->
-        erasures.last() <= through || (outOfOrder && view.awaitedGuards(erasures).isEmpty());
+    return wait ->
+        wait.erasures.last() <= through || (outOfOrder && view.awaitedGuards(wait.erasures).isEmpty());
   }
 
   private boolean outOfOrder() {
