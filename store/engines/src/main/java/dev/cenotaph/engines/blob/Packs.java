@@ -1,5 +1,7 @@
 package dev.cenotaph.engines.blob;
 
+import dev.cenotaph.engines.BorrowedSegments;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.ByteStreams;
@@ -69,6 +71,9 @@ final class Packs {
   /** That segment's name as a pack, if it was lent. The log may still add to it. */
   private volatile @Nullable Long borrowed;
 
+/** The same, but it outlasts the loan. */
+private volatile @Nullable Long lastBorrowed;
+
   Packs(Path root) throws IOException {
     folder = root.resolve("packs");
     Path format = root.resolve("format");
@@ -112,8 +117,8 @@ final class Packs {
       endLoan();
       long name = names.nextLong();
       borrowed = segment.linkAs(new LogSegment.Name(file(name))) ? name : null;
-      offered = segment;
-    }
+      lastBorrowed = borrowed == null ? lastBorrowed : borrowed;
+offered = segment; }
     Long pack = borrowed;
     ByteBuffer bytes = ByteBuffer.wrap(put.bytes, put.valueAt, put.valueLength);
     return pack == null ? null : new Extent(pack, (int) start, put.valueLength, Checksum.of(bytes));
@@ -131,8 +136,10 @@ final class Packs {
     offered = null;
   }
 
-  /** Makes the names of borrowed segments durable. Their bytes already are. */
-  void sync() throws IOException {
+  /** Makes the borrowed segments durable. */
+void sync() throws IOException {
+Long last = lastBorrowed;
+if (last != null) { BorrowedSegments.syncNewest(file(last)); }
     DurableFiles.sync(folder);
   }
 
@@ -141,14 +148,16 @@ final class Packs {
     Path to = new Packs(root).folder;
     first.run();
     Long growing = borrowed;
-    Set<Long> sealed = sealed().keySet();
-    for (long pack : sealed) {
-      Snapshots.share(file(pack), to);
-    }
-    if (growing != null && !sealed.contains(growing)) {
-      BulkFiles.copy(file(growing), to.resolve(file(growing).getFileName()));
-    }
-    DurableFiles.sync(to);
+Set<Long> all = new HashSet<>(sealed().keySet());
+if (growing != null) { all.add(growing); }
+Long last = lastBorrowed;
+for (long pack : all) {
+// One segment has several names if its loan ended and it was borrowed again.
+if (last != null && all.contains(last) && Files.isSameFile(file(pack), file(last))) {
+BulkFiles.copy(file(pack), to.resolve(file(pack).getFileName()));
+} else { Snapshots.share(file(pack), to); }
+}
+DurableFiles.sync(to);
   }
 
   /** Slowly, and for one thread at a time. A reader that has a pack open can finish. */

@@ -155,7 +155,8 @@ final class Appender implements AutoCloseable {
   synchronized void cutBack(long end) throws IOException {
     synchronized (preparing) {
       closeFiles();
-      SegmentIndex.Tail tail = segments.cutBack(end);
+shared.forget();
+SegmentIndex.Tail tail = segments.cutBack(end);
       file = segments.open(tail.sequence());
       continueFrom(tail);
     }
@@ -189,8 +190,10 @@ final class Appender implements AutoCloseable {
     return sequence > segment;
   }
 
-  /**
-   * Durably removes what is left of the segments that were dropped or replaced before this call.
+  /** Returns once no replay of the journal can write to a segment that has been left. */
+void release(long segment) { shared.forget(segment); }
+
+/** Durably removes what is left of the segments that were dropped or replaced before this call.
    */
   void clearUnusedSpace(Throttle throttle) {
     for (String name : segments.retiredOnDisk()) {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * entry: shard:4 log id:8 sequence:8 position:8 length:4 bytes
  * </pre>
  *
- * <p>An entry repeats a write to a segment. One at position -1 <em>releases</em> the segment, which
+ * <p>An entry repeats a write of frames to a segment. One at position -1 <em>releases</em> the segment, which
  * has been synced, and cancels its earlier entries.
  */
 public final class JournalFiles {
@@ -127,11 +127,12 @@ public final class JournalFiles {
       var segment = new Segment(record.getInt(), record.getLong(), record.getLong());
       long position = record.getLong();
       int length = record.getInt();
+ByteBuffer bytes = record.slice(record.position(), length);
       if (position == RELEASED) {
         writes.removeAll(segment);
-      } else {
-        writes.put(segment, new Write(position, record.slice(record.position(), length)));
-      }
+      } else if (SegmentFile.beginsWithFrame(bytes)) {
+// Release 0.6.0 also copied zeros, which later frames have replaced.
+writes.put(segment, new Write(position, bytes)); }
       record.position(record.position() + length);
     }
   }

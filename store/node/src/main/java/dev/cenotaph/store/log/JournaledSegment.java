@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import static com.google.common.base.Preconditions.checkState;
 import dev.cenotaph.core.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,7 +9,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A log's last segment, whose syncs aside go to the {@link NodeJournal} where that pays. */
+/**
+ * A log's last segment, whose syncs aside go to the {@link NodeJournal} where that pays. A replay
+ * must undo no later write. So only frames are copied there, and nothing may be written over them
+ * or cut from them until this handle is closed.
+ */
 final class JournaledSegment implements Disk.File {
   /** A sync costs the disk about 8 KiB, so beyond this it is far cheaper than a second copy. */
   private static final long MOST_BYTES_TO_COPY = 32 << 10;
@@ -21,6 +26,8 @@ final class JournaledSegment implements Disk.File {
   private @Nullable List<byte[]> gathering;
   private long bytesSinceAside;
 
+private volatile long copiedThrough;
+
   private volatile boolean journaled;
   private volatile @Nullable UncheckedIOException failure;
   private boolean closed;
@@ -31,21 +38,25 @@ final class JournaledSegment implements Disk.File {
     this.name = name;
   }
 
-  int shard() {
-    return name.shard();
-  }
+  JournalFiles.Segment name() { return name; }
 
   @Override
   public void write(ByteBuffer bytes, long offset) {
     throwIfFailed();
-    bytesSinceAside += bytes.remaining();
-    if (gathering != null) {
+    requireBeyondCopies(offset);
+bytesSinceAside += bytes.remaining();
+if (gathering != null && SegmentFile.beginsWithFrame(bytes)) {
+copiedThrough = offset + bytes.remaining();
       gathering.add(JournalFiles.written(name, offset, bytes.duplicate()));
     }
     file.write(bytes, offset);
   }
 
-  /** Many logs share the writer's thread then, so none may hold it for a sync. */
+  private void requireBeyondCopies(long position) {
+checkState(position >= copiedThrough, "A replay of the journal would undo this change of %s", name);
+}
+
+/** Many logs share the writer's thread then, so none may hold it for a sync. */
   @Override
   public boolean prefersSyncsAside() {
     return journal.isCrowded();
@@ -134,6 +145,7 @@ final class JournaledSegment implements Disk.File {
 
   @Override
   public void truncate(long size) {
-    file.truncate(size);
+    requireBeyondCopies(size);
+file.truncate(size);
   }
 }

@@ -114,7 +114,8 @@ final class LogPurge {
       copy.writeSyncMark(copy.size(), end);
       copy.sync();
     }
-    segments.replaceByDraft(sequence, cuts);
+    appender.release(sequence);
+segments.replaceByDraft(sequence, cuts);
   }
 
   /** Visits the frames between two offsets. Returns false if told to stop. */

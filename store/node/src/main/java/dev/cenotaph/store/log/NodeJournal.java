@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import java.util.function.Predicate;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.RecordFile;
@@ -86,8 +87,11 @@ public final class NodeJournal implements AutoCloseable {
 
       @Override
       public void forget() {
-        NodeJournal.this.forget(shard);
-      }
+        NodeJournal.this.forget(name -> name.shard() == shard); }
+
+@Override
+public void forget(long sequence) {
+NodeJournal.this.forget(name -> name.shard() == shard && name.sequence() == sequence); }
 
       @Override
       public void leave() {
@@ -181,10 +185,10 @@ public final class NodeJournal implements AutoCloseable {
     }
   }
 
-  private void forget(int shard) {
+  private void forget(Predicate<JournalFiles.Segment> which) {
     flush();
     parts.stream()
-        .filter(part -> part.segments.stream().anyMatch(segment -> segment.shard() == shard))
+        .filter(part -> part.segments.stream().map(JournaledSegment::name).anyMatch(which))
         .mapToLong(Part::number)
         .max()
         .ifPresent(this::checkpoint);
