@@ -1,5 +1,6 @@
 package dev.cenotaph.engines;
 
+import java.util.List;
 import dev.cenotaph.engines.appendlog.AppendLogEngine;
 import dev.cenotaph.engines.blob.BlobEngine;
 import dev.cenotaph.engines.kv.KeyValueEngine;
@@ -15,25 +16,22 @@ public final class Engines {
   private Engines() {}
 
   /** An engine that has this file from the moment that it is created. */
-  private record Rooted(RowEngine.Opener engine, String root) implements RowEngine.Opener {
-    @Override
-    public RowEngine open(Path folder) throws IOException {
-      return engine.open(folder);
-    }
+  private record Rooted(RowEngine.Opener engine, String root, boolean mayLoseStamp, List<String> partNames) implements RowEngine.Opener {
+Rooted(RowEngine.Opener engine, String root, String... partNames) { this(engine, root, false, List.of(partNames)); }
 
-    @Override
-    public boolean wouldCreate(Path folder) {
-      return !Files.exists(folder.resolve(root));
-    }
-  }
+@Override public RowEngine open(Path folder) throws IOException { return engine.open(folder); }
 
-  public static RowEngine.Opener of(StoreKind kind) {
-    return switch (kind) {
-      case KEY_VALUE -> new Rooted(KeyValueEngine::new, "CURRENT");
-      case QUEUE -> new Rooted(QueueEngine::new, "CURRENT");
-      case APPEND_LOG -> new Rooted(AppendLogEngine::new, "manifest");
-      case BLOB -> new Rooted(BlobEngine::new, "index/CURRENT");
-      case SEARCH -> new Rooted(SearchEngine::new, "rows/CURRENT");
+@Override public boolean wouldCreate(Path folder) { return !Files.exists(folder.resolve(root)); }
+
+@Override public List<Path> parts(Path folder) { return partNames.stream().map(folder::resolve).toList(); }
+}
+
+public static RowEngine.Opener of(StoreKind kind) { return switch (kind) {
+case KEY_VALUE -> new Rooted(KeyValueEngine::new, "CURRENT", "");
+case QUEUE -> new Rooted(QueueEngine::new, "CURRENT", "");
+case APPEND_LOG -> new Rooted(AppendLogEngine::new, "manifest", true, List.of(""));
+case BLOB -> new Rooted(BlobEngine::new, "index/CURRENT", "index");
+case SEARCH -> new Rooted(SearchEngine::new, "rows/CURRENT", "rows", "text");
       case EXTERNAL ->
           throw new IllegalArgumentException("An external store runs its own agent instead");
     };

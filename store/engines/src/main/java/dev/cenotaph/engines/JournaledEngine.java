@@ -39,20 +39,27 @@ public final class JournaledEngine implements Engine, Closeable {
   private static final int REDO_ROWS = 10_000;
 
   private final Path folder;
-  private final RowEngine rows;
+  private final RowEngine.Opener opener;
+private final RowEngine rows;
   private final SweepJournal journal;
   private final StampFile stamps;
   private final Object resumePointLock = new Object();
   private volatile LogMarker marker;
+
+/** Changes under both this object's lock and that of the resume point. */
+private long flushes;
+
   private volatile boolean sweepsToRedo;
   private volatile Runnable onFailedSweep = () -> {};
 
   private JournaledEngine(
-      Path folder, RowEngine rows, ResumePoint saved, StoredWrites.Bounds bounds)
+      Path folder, RowEngine.Opener opener, RowEngine rows, ResumePoint saved, StoredWrites.Bounds bounds)
       throws IOException {
     this.folder = folder;
     this.rows = rows;
-    marker = saved.marker();
+    this.opener = opener;
+marker = saved.marker();
+flushes = saved.flush();
     stamps = new StampFile(folder, bounds);
     journal =
         new SweepJournal(
@@ -83,19 +90,33 @@ public final class JournaledEngine implements Engine, Closeable {
         && (!saved.equals(ResumePoint.NONE) || Files.exists(folder.resolve(JOURNAL)))) {
       throw new IOException(folder + " has lost its rows; empty it or restore a backup");
     }
-    RowEngine rows = opener.open(folder.resolve(ROWS));
+    requireCurrent(folder, opener, saved);
+RowEngine rows = opener.open(folder.resolve(ROWS));
     try {
       if (rows.openedUnflushed() && saved.marker().offset() > 0) {
         throw new IOException(folder + " has lost some of its files; empty it or restore a backup");
       }
-      return new JournaledEngine(folder, rows, saved, bounds);
+      return new JournaledEngine(folder, opener, rows, saved, bounds);
     } catch (IOException | RuntimeException e) {
       rows.close();
       throw e;
     }
   }
 
-  /** The marker of a data folder or backup that is not open. */
+  private static void requireCurrent(Path folder, RowEngine.Opener opener, ResumePoint saved) throws IOException {
+if (saved.flush() == 0) { return; }
+for (Path part : opener.parts(folder.resolve(ROWS))) {
+FlushStamp found = FlushStamp.read(part);
+if (found == null ? !opener.mayLoseStamp() : found.isBefore(saved.stamp())) {
+throw new IOException(part + " is older than the rest of " + folder + ", or has lost some of its files; empty that or restore a backup");
+} } }
+
+/** The stamps come first, so that a crash leaves none behind its folder's checkpoint. */
+private void stamp(Path in, FlushStamp stamp) throws IOException {
+for (Path part : opener.parts(in.resolve(ROWS))) { stamp.write(part); }
+}
+
+/** The marker of a data folder or backup that is not open. */
   public static LogMarker markerOf(Path folder) throws IOException {
     return ResumePoint.read(folder).marker();
   }
@@ -197,8 +218,10 @@ public final class JournaledEngine implements Engine, Closeable {
       sweepsToRedo = false;
       SweepJournal.Cut cut = journal.cut();
       stamps.saveAfter(rows::flush, folder);
+stamp(folder, new FlushStamp(offset, flushes + 1));
       synchronized (resumePointLock) {
-        resumeAt(new LogMarker(logId.getAsLong(), offset), cut);
+        flushes++;
+resumeAt(new LogMarker(logId.getAsLong(), offset), cut);
       }
       journal.dropBefore(cut.nextFile());
     } catch (UncheckedIOException e) {
@@ -218,7 +241,7 @@ public final class JournaledEngine implements Engine, Closeable {
   }
 
   private void resumeAt(LogMarker point, SweepJournal.Cut cut) throws IOException {
-    new ResumePoint(point, cut).write(folder);
+    new ResumePoint(point, cut, flushes).write(folder);
     marker = point;
   }
 
@@ -234,7 +257,9 @@ public final class JournaledEngine implements Engine, Closeable {
     new PurgeMark(backup).write(purged());
     new HeldModulus(backup).write(new HeldModulus(folder).read());
     stamps.saveWithSnapshot(rows, backup.resolve(ROWS), backup);
-    new ResumePoint(applied, start).write(backup);
+    var point = new ResumePoint(applied, start, flushes + 1);
+stamp(backup, point.stamp());
+point.write(backup);
   }
 
   /** What the folder's {@link PurgeMark} says. */
@@ -267,7 +292,8 @@ public final class JournaledEngine implements Engine, Closeable {
     synchronized (this) {
       Io.checked(() -> stamps.purge(tombstones));
     }
-    new PurgeMark(folder).write(swept);
+    for (Path part : opener.parts(folder.resolve(ROWS))) { KeptLinks.refuseIn(part); }
+new PurgeMark(folder).write(swept);
   }
 
   /** Sets the folder's {@link HeldModulus}. */

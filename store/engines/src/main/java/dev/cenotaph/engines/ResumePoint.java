@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** How much of the write log and of the sweep journal an engine's own files are known to hold. */
-record ResumePoint(LogMarker marker, SweepJournal.Cut cut) {
+record ResumePoint(LogMarker marker, SweepJournal.Cut cut, long flush) {
   static final ResumePoint NONE =
-      new ResumePoint(LogMarker.NONE, new SweepJournal.Cut(1, Positions.NONE));
+      new ResumePoint(LogMarker.NONE, new SweepJournal.Cut(1, Positions.NONE), 0);
 
   private static final int VERSION = 1;
 
@@ -20,17 +20,19 @@ record ResumePoint(LogMarker marker, SweepJournal.Cut cut) {
     Checkpoint saved = Checkpoint.parseFrom(bytes);
     return new ResumePoint(
         new LogMarker(saved.getLogId(), saved.getLogOffset()),
-        new SweepJournal.Cut(saved.getFirstJournal(), Positions.from(saved.getProgress())));
+        new SweepJournal.Cut(saved.getFirstJournal(), Positions.from(saved.getProgress())), saved.getFlush());
   }
 
-  /** Replaces the folder's checkpoint; a crash leaves the old one or the new. */
+  FlushStamp stamp() { return new FlushStamp(marker.offset(), flush); }
+
+/** Replaces the folder's checkpoint; a crash leaves the old one or the new. */
   void write(Path folder) throws IOException {
     cell(folder)
         .write(
             Checkpoint.newBuilder()
                 .setLogId(marker.logId())
                 .setLogOffset(marker.offset())
-                .setFirstJournal(cut.nextFile())
+                .setFlush(flush).setFirstJournal(cut.nextFile())
                 .setProgress(cut.progress().toMessage())
                 .build()
                 .toByteArray());

@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.store.data.Links;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.FenceLog;
@@ -70,7 +71,8 @@ public final class Restore {
       throws IOException {
     StoreSpec store = Peers.storeOf(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
-      new NodeFences(config).gather();
+      Links.refuseIn(Layout.of(config), Layout.of(config));
+new NodeFences(config).gather();
       LiveJournal.replay(config);
       List<Step> steps = new ArrayList<>();
       for (int shard : Layout.shardsOf(config)) {

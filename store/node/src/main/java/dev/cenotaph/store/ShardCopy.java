@@ -1,5 +1,7 @@
 package dev.cenotaph.store;
 
+import com.google.common.base.Joiner;
+import java.nio.file.Path;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.StoredRow;
@@ -312,9 +314,8 @@ public final class ShardCopy implements Store, Closeable {
     } catch (IOException e) {
       return e.getMessage();
     }
-    if (context.backups().all().size() > context.backups().restorable().size()) {
-      return "It has backups that were set aside, in " + context.layout().backups();
-    }
+    List<Path> aside = context.backups().keptAside();
+if (!aside.isEmpty()) { return "It has backups that were set aside, in " + Joiner.on(" and ").join(aside); }
     return role.whyIrreplaceable();
   }
 

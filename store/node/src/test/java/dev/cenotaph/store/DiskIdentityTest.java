@@ -184,40 +184,47 @@ class DiskIdentityTest {
   }
 
   @Test
-  void theAuthorityRaisesAnAlertForASpoolThatGoesBackWithItsLog() throws Exception {
-    putEverythingBackByOneWrite();
+  void theMembersKeepACopyOutWhoseSpoolWentBackWithItsLog() throws Exception {
+putEverythingBackByOneWrite();
 
-    node.serve(NO_TRIMMING);
+node.start(NO_TRIMMING);
 
-    until(() -> !node.alerts().isEmpty());
-    assertThat(node.alerts()).contains("WRITES_LOST", "The authority knows", "offset 6");
-  }
-
-  @Test
-  void noWriteIsConfirmedBeforeTheComparisonNorBeforeItsAlertIsCommitted() throws Exception {
-    LogMark lost = putEverythingBackByOneWrite();
-    node.record.marksGathered = new CompletableFuture<>();
-    node.record.lossReported = new CompletableFuture<>();
-    node.serve(NO_TRIMMING);
-    var write =
-        CompletableFuture.runAsync(
-            () -> Assertions.assertThatNoException().isThrownBy(() -> node.put("bob", 0, 1)));
-    until(() -> node.store().confirmed().getEpochId() != lost.getEpochId());
-
-    for (var step : List.of(node.record.marksGathered, node.record.lossReported)) {
-      until(() -> step.getNumberOfDependents() > 0);
-      Awaitility.await()
-          .during(Duration.ofMillis(300))
-          .until(() -> !write.isDone() && node.record.committed.equals(List.of(lost)));
-      step.complete(null);
-    }
-
-    write.get();
-    assertThat(node.record.losses).containsExactly(Map.entry(lost, false));
-  }
+assertThat(node.awaitLoss()).contains("reached offset 6");
+assertThat(node.repair(RepairOptions.NONE).recordedOffset()).isEqualTo(6);
+assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+}
 
   @Test
-  void aMemberThatAnswersOnlyAfterAnotherStartStillRaisesTheAlert() throws Exception {
+  void nothingIsServedBeforeTheComparison() throws Exception {
+putEverythingBackByOneWrite();
+node.record.marksGathered = new CompletableFuture<>();
+node.start(NO_TRIMMING);
+
+until(() -> StoreStatus.AWAITING_AUTHORITY.equals(node.store().status().notServing()));
+Awaitility.await().during(Duration.ofMillis(300)).until(() -> !node.leads());
+node.record.marksGathered.complete(null);
+
+node.awaitLoss();
+}
+
+@Test
+void noWriteIsConfirmedBeforeTheAlertOfAFearedLossIsCommitted() throws Exception {
+LogMark feared = putEverythingBackByOneWrite().toBuilder().setOffset(5).setWritten(6).build();
+node.record.committed = List.of(feared);
+node.record.lossReported = new CompletableFuture<>();
+node.serve(NO_TRIMMING);
+
+var write = CompletableFuture.runAsync(() -> Assertions.assertThatNoException().isThrownBy(() -> node.put("bob", 0, 1)));
+until(() -> node.store().confirmed().getEpochId() != feared.getEpochId());
+Awaitility.await().during(Duration.ofMillis(300)).until(() -> !write.isDone() && node.record.committed.equals(List.of(feared)));
+node.record.lossReported.complete(null);
+
+write.get();
+assertThat(node.record.losses).containsExactly(Map.entry(feared, false));
+}
+
+  @Test
+  void aMemberThatAnswersOnlyAfterAnotherStartStillStopsTheShardUntilARepair() throws Exception {
     LogMark lost = putEverythingBackByOneWrite();
     node.record.committed = List.of();
     node.serve(NO_TRIMMING);
@@ -232,6 +239,14 @@ class DiskIdentityTest {
     until(() -> !node.record.losses.isEmpty());
     assertThat(node.alerts()).contains("WRITES_LOST", "The authority knows", "offset 6");
     assertThat(node.record.losses).containsExactly(Map.entry(lost, true));
+assertThat(node.leads()).isFalse();
+node.record.ofLateMember = List.of();
+node.close();
+node.start(NO_TRIMMING);
+assertThat(node.awaitLoss()).contains("offset 6");
+node.repair(RepairOptions.NONE);
+assertThat(node.keysOf("bob")).isEqualTo(keys(0, 4));
+assertThat(node.alerts()).isEmpty();
   }
 
   @Test

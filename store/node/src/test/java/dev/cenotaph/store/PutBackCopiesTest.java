@@ -85,7 +85,7 @@ class PutBackCopiesTest {
   }
 
   @Test
-  void theThirdCopyAndAWriterEachRaiseAnAlertIfTheSpoolsWentBackToo() throws Exception {
+  void aWriterRaisesAnAlertAndTheThirdCopyStopsTheShardIfTheMembersKnowNothing() throws Exception {
     // The authority has restarted too.
     shard.nodes.forEach(node -> node.record.committed = List.of());
     startThePairOnOldDisks();
@@ -93,26 +93,41 @@ class PutBackCopiesTest {
     assertThat(primary.alerts()).isEmpty();
 
     primary.store().recall(told);
-    shard.start(third);
+assertThat(primary.alerts()).contains("WRITES_LOST", "A writer knows");
+assertThat(primary.leads()).isTrue();
 
-    assertThat(primary.alerts()).contains("WRITES_LOST", "A writer knows");
-    until(() -> !third.alerts().isEmpty());
-    assertThat(third.alerts()).contains("WRITES_LOST", "This copy knows", "offset 6");
-  }
+shard.start(third);
+
+until(() -> shard.authority.state().getStoppedBecause().contains("has gone on without"));
+assertThat(primary.alerts()).contains("WRITES_LOST", third.name() + " knows", "offset 6");
+until(() -> shard.nodes.stream().noneMatch(TestNode::leads));
+}
+
+@Test
+void aMemberThatAnswersLateStopsThemUntilARepair() throws Exception {
+shard.nodes.forEach(node -> node.record.committed = List.of());
+startThePairOnOldDisks();
+TestNode primary = shard.primary();
+primary.put("bob", 0, 2);
+
+shard.followers().stream().filter(pair::contains).forEach(node -> node.record.ofLateMember = List.of(told));
+
+until(() -> shard.authority.state().getStoppedBecause().contains("has gone on without"));
+assertThat(pair).noneMatch(TestNode::leads);
+primary.store().acceptLoss(new RepairOptions(null, List.of(third.name()))).get();
+assertThat(shard.primary().keysOf("bob")).isEqualTo(keys(0, 2));
+shard.primary().put("bob", 2, 3);
+}
 
   @Test
-  void theyLeadWithoutTheWriteButWithAnAlertIfTheSpoolsWentBackToo() throws Exception {
-    startThePairOnOldDisks();
-    until(
-        () ->
-            pair.stream().anyMatch(TestNode::leads)
-                || shard.authority.state().getStoppedBecause().contains("had confirmed writes"));
-    String stopped = shard.authority.state().getStoppedBecause();
+  void theMembersKeepThemFromLeadingIfTheSpoolsWentBackToo() throws Exception {
+startThePairOnOldDisks();
 
-    assertThat(stopped).doesNotContain("had confirmed writes");
-    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
-    until(() -> pair.get(0).alerts().contains("The authority knows"));
-  }
+assertThat(shard.awaitStopped()).contains("had confirmed writes up to offset 6");
+
+shard.start(third);
+assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 6));
+}
 
   @Test
   void theMarkThatWentAheadOfTheWriteIsEnoughForAnAlert() throws Exception {

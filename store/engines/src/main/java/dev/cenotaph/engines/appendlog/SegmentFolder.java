@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.appendlog;
 
+import dev.cenotaph.engines.FlushStamp;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
@@ -294,7 +295,7 @@ final class SegmentFolder implements Closeable {
   private void open(List<Segment.State> states) throws IOException {
     Set<Path> needed =
         new HashSet<>(
-            Set.of(folder.resolve(Manifest.NAME), folder.resolve(BorrowedSegments.FOLDER)));
+            Set.of(folder.resolve(Manifest.NAME), folder.resolve(BorrowedSegments.FOLDER), folder.resolve(FlushStamp.NAME)));
     for (int i = 0; i < states.size(); i++) {
       Segment.State state = states.get(i);
       needed.add(folder.resolve(state.name().records()));

@@ -21,7 +21,7 @@ import org.rocksdb.RocksDB;
  */
 final class OldFiles {
   /** RocksDB adds this to the name of a file that it is freeing bit by bit. */
-  private static final String TRASH = ".trash";
+  static final String TRASH = ".trash";
 
   private final RocksDB db;
   private final Path folder;

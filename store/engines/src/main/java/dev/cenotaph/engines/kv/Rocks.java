@@ -65,7 +65,7 @@ public final class Rocks implements AutoCloseable {
     DurableFiles.createFolder(folder);
     loadLibrary(folder);
     checkFormat(folder, families);
-    tuning = new Tuning();
+    tuning = new Tuning(folder);
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Family family : families) {
       descriptors.add(

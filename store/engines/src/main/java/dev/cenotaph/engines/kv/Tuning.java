@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.kv;
 
+import java.nio.file.Path;
 import dev.cenotaph.core.DiskBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -63,7 +64,7 @@ final class Tuning implements AutoCloseable {
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
-          .setListeners(List.of(pace, compactor, own(new FailedWrites())))
+          
           .setRateLimiter(RocksBudget.LIMITER)
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)
@@ -94,7 +95,11 @@ final class Tuning implements AutoCloseable {
   final ReadOptions boundedWholeTable =
       own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
 
-  /** The caller closes them. */
+  Tuning(Path folder) {
+database.setListeners(List.of(pace, compactor, own(new FailedWrites()), own(new LinkWatch(folder))));
+}
+
+/** The caller closes them. */
   static ReadOptions reading(boolean oneSubject) {
     return oneSubject
         ? new ReadOptions().setPrefixSameAsStart(true)

@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.search;
 
+import dev.cenotaph.engines.KeptLinks;
 import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
@@ -65,12 +66,14 @@ final class BudgetedDirectory extends FilterDirectory {
   /** Lucene deletes a file only once no reader of the whole index has it open. */
   @Override
   public void deleteFile(String name) throws IOException {
-    if (fileLength(name) < BulkFiles.FREE_STEP_BYTES / 16) {
+    Path file = folder.resolve(name);
+KeptLinks.keep(file, kept -> TRASH + kept);
+if (Files.isSymbolicLink(file) || fileLength(name) < BulkFiles.FREE_STEP_BYTES / 16) {
       super.deleteFile(name);
       return;
     }
     Path trash = folder.resolve(TRASH + name);
-    Files.move(folder.resolve(name), trash, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(file, trash, StandardCopyOption.ATOMIC_MOVE);
     thread.execute(() -> Io.run(() -> free(trash)));
   }
 

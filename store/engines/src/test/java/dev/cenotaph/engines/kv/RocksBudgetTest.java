@@ -27,7 +27,7 @@ class RocksBudgetTest {
     new Random(1).nextBytes(noise);
     long drawnBytes = DiskBudget.node().totalBytes();
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    try (Tuning tuning = new Tuning();
+    try (Tuning tuning = new Tuning(data);
         FlushOptions wait = new FlushOptions();
         RocksDB db = RocksDB.open(tuning.database, data.toString(), unmerged(tuning), handles)) {
       tuning.pace.follow(List.of(new Table(db, handles.get(0), Rocks.Layout.STAGED, tuning)));
@@ -54,7 +54,7 @@ class RocksBudgetTest {
     var budget = new DiskBudget(nanos::get, nanos::addAndGet);
     budget.enforce();
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    try (Tuning tuning = new Tuning();
+    try (Tuning tuning = new Tuning(data);
         RateLimiter limiter = new RateLimiter(1 << 20);
         FlushOptions noWait = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
         RocksDB db = RocksDB.open(tuning.database, data.toString(), unmerged(tuning), handles);

@@ -29,7 +29,10 @@ public interface CopyHost {
     return null;
   }
 
-  /** Whether the copy must sweep its data again before it serves. */
+  /** Where the confirmed writes ended that the shard is known to have gone on without, or 0. */
+default long lostEnd() { return 0; }
+
+/** Whether the copy must sweep its data again before it serves. */
   boolean isQuarantined();
 
   /** Whether the node has so many copies that the idle ones should do less. */

@@ -173,7 +173,7 @@ final class CopyRole implements Election.Owner {
   @Override
   public Stance stance() {
     Stance.Builder stance = keeper == null ? marks.addTo(Stance.newBuilder()) : keeper.stance();
-    return stance.setHearsPrimary(primary() != null).build();
+    return stance.setHearsPrimary(primary() != null).setLostEnd(host.lostEnd()).build();
   }
 
   @Override
@@ -272,6 +272,7 @@ final class CopyRole implements Election.Owner {
     scheduleTick(resting ? RESTING_TICK : TICK);
     long stalledNanos = lateNanos > TICK.toNanos() ? lateNanos : 0;
     watch.excuse(stalledNanos);
+if (host.lostEnd() > 0) { resign(); }
     if (term != null && term.hasEnteredEpoch()) {
       term.tick(stalledNanos, rested || resting);
     } else if (term != null) {
@@ -302,7 +303,7 @@ final class CopyRole implements Election.Owner {
     if (stopped || standsAside() || isDamaged() || term != null) {
       return;
     }
-    if (handedOverIn == epoch && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
+    if (handedOverIn == epoch && host.lostEnd() == 0 && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
       election.claim();
     } else if (watch.primary() != null) {
       election.rest();

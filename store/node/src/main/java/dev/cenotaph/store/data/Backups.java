@@ -78,8 +78,11 @@ public final class Backups implements BackupCatalog {
 
   private final InstantSource clock;
   private final SetAsideClock setAsideClock;
+private final LostLogs lostLogs;
 
-  /** Changes a copy of a backup's snapshot. */
+  private enum Use { RESTORE, RESTORE_ONLY_COPY, SET_ASIDE }
+
+/** Changes a copy of a backup's snapshot. */
   interface Edit {
     void apply(Path copy) throws IOException;
   }
@@ -100,7 +103,10 @@ public final class Backups implements BackupCatalog {
     blobs = store.kind() == StoreKind.BLOB;
     needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
-    Folders.retire(draft());
+    requireOwn(draft());
+requireOwn(Folders.trashBeside(draft()));
+Folders.retire(draft());
+lostLogs = new LostLogs(layout.log(), retention, clock, setAsideClock);
     List<Backup> found = new ArrayList<>();
     for (Path folder : MoreFiles.listFiles(root).stream().sorted().toList()) {
       String name = folder.getFileName().toString();
@@ -119,7 +125,22 @@ public final class Backups implements BackupCatalog {
     }
   }
 
-  private SetAsideMark markIn(Path folder) {
+  /** The folder of the backups may be shared, and these are common names. */
+private static void requireOwn(Path unfinished) throws IOException {
+if (Files.exists(unfinished) && !(Files.isDirectory(unfinished) && new FolderDisk(unfinished).list().stream().allMatch(OwnNames.BACKUP::has))) {
+throw new IOException(unfinished + " has files that this node did not write, and the node needs that name. Move it away");
+} }
+
+/** The logs that are kept beside the backups that are set aside. */
+public LostLogs lostLogs() { return lostLogs; }
+
+/** The folders with rows that may exist nowhere else. */
+public List<Path> keptAside() {
+List<Backup> restorable = restorable();
+return Stream.concat(all().stream().filter(each -> !restorable.contains(each)).map(Backup::folder), lostLogs.folders().stream()).toList();
+}
+
+private SetAsideMark markIn(Path folder) {
     return new SetAsideMark(folder, clock);
   }
 
@@ -128,9 +149,8 @@ public final class Backups implements BackupCatalog {
       notedRunningAtNanos = System.nanoTime();
       for (Backup backup : all()) {
         if (!restorable().contains(backup)) {
-          markIn(backup.folder()).noteRunning();
-        }
-      }
+          markIn(backup.folder()).noteRunning(); } }
+lostLogs.noteRunning();
     }
   }
 
@@ -225,7 +245,8 @@ public final class Backups implements BackupCatalog {
         .map(this::entryOf)
         .forEach(entry -> byId.putIfAbsent(entry.id(), entry));
     Optional.ofNullable(drafted).ifPresent(entry -> byId.putIfAbsent(entry.id(), entry));
-    return List.copyOf(byId.values());
+    lostLogs.entries().forEach(entry -> byId.put(entry.id(), entry));
+return List.copyOf(byId.values());
   }
 
   /** Whether the schedule calls for another. The first is timed from the copy's first start. */
@@ -248,13 +269,14 @@ public final class Backups implements BackupCatalog {
    *
    * @param applied how far the log had been applied before this call
    */
-  public Backup take(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, false);
-  }
+  public Backup take(JournaledEngine engine, LogMarker applied) throws IOException { return take(engine, applied, Use.RESTORE); }
+
+/** The same for a shard's only copy. It shares no file with the data, so one bad block spares it. */
+Backup takeApart(JournaledEngine engine, LogMarker applied) throws IOException { return take(engine, applied, Use.RESTORE_ONLY_COPY); }
 
   /** Takes a backup that is set aside from the start, so that it displaces no other. */
   public Backup takeAside(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, true);
+    return take(engine, applied, Use.SET_ASIDE);
   }
 
   /** On the thread that prunes. */
@@ -313,7 +335,7 @@ public final class Backups implements BackupCatalog {
     markIn(folder).write(setAsideClock.latestMs());
   }
 
-  private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
+  private Backup take(JournaledEngine engine, LogMarker applied, Use use) throws IOException {
     Path folder = root.resolve(nameOf(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     String id = folder.getFileName().toString();
@@ -323,6 +345,7 @@ public final class Backups implements BackupCatalog {
     try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
+if (use == Use.RESTORE_ONLY_COPY) { Folders.unshare(draft()); }
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
       FolderOwner.label(draft(), layout);
@@ -332,7 +355,7 @@ public final class Backups implements BackupCatalog {
           .through(applied.offset())
           .unnumbered()
           .write(new FolderDisk(draft()));
-      if (aside) {
+      if (use == Use.SET_ASIDE) {
         markAside(draft());
       }
       backup = publish(folder);
@@ -408,8 +431,8 @@ public final class Backups implements BackupCatalog {
    * ones take many calls.
    */
   public void prune() throws IOException {
-    noteRunning();
-    long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
+    lostLogs.prune();
+noteRunning(); long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
     Folders.Deleter inTime = folder -> BulkFiles.deleteFolder(folder, blobs, untilNanos);
     for (Backup backup : due()) {
       boolean replaced = !leavesWhole(backup);

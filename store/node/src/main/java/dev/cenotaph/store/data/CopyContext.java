@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.HeldModulus;
@@ -101,7 +102,12 @@ public record CopyContext(
     return layout.writeLog(identity.store(), new LendingRule(this)::allows);
   }
 
-  /** A new connection to another node, which the caller shuts down. */
+  /** Whether nothing but the copy's own log and backups could mend its rows. */
+boolean isOnlyCopy() {
+return identity.store().primary() == null && peers.copiesOf(identity.shard()).size() < StoreSpec.REPLICATED;
+}
+
+/** A new connection to another node, which the caller shuts down. */
   public ManagedChannel dial(String node) {
     NodeSpec found =
         peers
@@ -136,7 +142,7 @@ public record CopyContext(
     if (found != null && (mendable || !backups.restorable().stream().allMatch(Backup::isDamaged))) {
       throw new RowDamage.Refusal(found);
     }
-    Backup taken = backups.take(engine, applied.get());
+    Backup taken = isOnlyCopy() ? backups.takeApart(engine, applied.get()) : backups.take(engine, applied.get());
     if (found != null) {
       taken.markDamaged();
     }

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.FolderDisk;
@@ -124,7 +125,12 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
     return layout;
   }
 
-  /** A primary's write log. */
+  /** The folders that hold the copy's rows, with the names that it writes in each. */
+List<Map.Entry<Path, OwnNames>> folders() {
+return List.of(Map.entry(data, OwnNames.DATA), Map.entry(backups, OwnNames.BACKUPS), Map.entry(log, OwnNames.LOG));
+}
+
+/** A primary's write log. */
   public Path writes() {
     return log.resolve("writes");
   }

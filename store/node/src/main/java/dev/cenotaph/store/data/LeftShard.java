@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import java.util.Map;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
@@ -34,21 +35,24 @@ public record LeftShard(NodeConfig config, int shard) {
   /** Deletes what is left of a closed copy, and gives the id of the disk that it was on. */
   public long delete() throws IOException {
     Layout copy = Layout.of(config, shard);
-    List<Path> folders = List.of(copy.data(), copy.backups(), copy.log());
+    
     Links.refuseIn(copy, Layout.of(config));
     var disk = new FolderDisk(folder());
     if (!isMarked()) {
-      long diskId = folders.stream().allMatch(Files::exists) ? DiskId.of(copy).id() : 0;
+      long diskId = copy.folders().stream().map(Map.Entry::getKey).allMatch(Files::exists) ? DiskId.of(copy).id() : 0;
       JsonFiles.write(disk, name(), new Mark(FORMAT, diskId));
     }
-    for (Path folder : folders) {
-      if (copy.equals(Layout.of(config))) {
-        empty(folder);
-      } else if (Files.exists(folder)) {
-        Folders.delete(folder);
-        DurableFiles.sync(folder.resolveSibling(""));
-      }
-    }
+    boolean nodesOwn = copy.equals(Layout.of(config));
+for (Map.Entry<Path, OwnNames> each : copy.folders()) {
+Path folder = each.getKey();
+if (Files.exists(folder)) {
+  deleteOwn(folder, each.getValue());
+  if (!nodesOwn && MoreFiles.listFiles(folder).isEmpty()) {
+    Files.delete(folder);
+    DurableFiles.sync(folder.resolveSibling(""));
+  }
+}
+}
     return JsonFiles.read(disk, name(), Mark.class).orElseThrow().diskId();
   }
 
@@ -59,34 +63,12 @@ public record LeftShard(NodeConfig config, int shard) {
     DurableFiles.sync(folder());
   }
 
-  /** The node's own folders hold more than its first copy, and may hold each other. */
-  private void empty(Path folder) throws IOException {
-    DurableFiles.createFolder(folder);
-    for (Path entry : MoreFiles.listFiles(folder)) {
-      String name = entry.getFileName().toString();
-      if (!name.startsWith(Layout.SUBFOLDER)
-          && !name.equals("lost+found")
-          && !name.equals(NodeFences.NAME)
-          && !HeardFile.isOne(name)
-          && !JournalFiles.isOne(name)
-          && !holdsOwnFolder(entry)) {
-        Folders.delete(entry);
-      }
-    }
-    DurableFiles.sync(folder);
-  }
-
-  /** By its name, or by where its symbolic links lead. */
-  private boolean holdsOwnFolder(Path entry) throws IOException {
-    Layout node = Layout.of(config);
-    Path real = entry.resolveSibling("").toRealPath().resolve(entry.getFileName());
-    for (Path own : List.of(node.data(), node.log(), node.backups(), node.auditSpool())) {
-      if (own.startsWith(entry) || (Files.exists(own) && own.toRealPath().startsWith(real))) {
-        return true;
-      }
-    }
-    return false;
-  }
+  private static void deleteOwn(Path folder, OwnNames own) throws IOException {
+for (Path entry : MoreFiles.listFiles(folder)) {
+if (own.has(entry.getFileName().toString())) { Folders.delete(entry); }
+}
+DurableFiles.sync(folder);
+}
 
   private Path folder() {
     return Layout.of(config).log();

@@ -172,7 +172,8 @@ public final class PrimaryLog implements FeedSource, AutoCloseable {
     }
   }
 
-  private void stayOut(String why) {
+  /** Ends its service until an operator has acted. */
+public void stayOut(String why) {
     loss =
         "Acknowledged writes may be lost: "
             + why

@@ -119,40 +119,7 @@ final class ConfirmedMark implements Closeable {
     }
   }
 
-  /** The authority's record, and this mark in its place if that goes further. */
-  LogRegistry joinedWith(LogRegistry authority) {
-    LogMark atStart = get();
-    return new LogRegistry() {
-      @Override
-      public CompletableFuture<Optional<LogMark>> recordedLog() {
-        return authority
-            .recordedLog()
-            .thenApply(
-                recorded ->
-                    atStart.getOffset() > recorded.map(LogMark::getOffset).orElse(0L)
-                        ? Optional.of(atStart)
-                        : recorded);
-      }
-
-      @Override
-      public CompletableFuture<List<LogMark>> witnessedMarks() {
-        Optional<LogMark> own = Optional.of(atStart).filter(mark -> mark.getOffset() > 0);
-        return authority
-            .witnessedMarks()
-            .thenApply(marks -> Stream.concat(own.stream(), marks.stream()).toList());
-      }
-
-      @Override
-      public CompletableFuture<Void> recordLog(LogMark reached) {
-        return authority.recordLog(reached);
-      }
-
-      @Override
-      public long incarnation() {
-        return authority.incarnation();
-      }
-    };
-  }
+  
 
   @Override
   public synchronized void close() {

@@ -20,7 +20,7 @@ import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
-/** A primary's log, its uploads, and the remains of any log whose loss was accepted. */
+/** A primary's log and its uploads. */
 record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
   @Override
   public void awaitApplied(Throttle throttle) {
@@ -45,7 +45,7 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
     }
     context.staging().purge(tombstones, throttle);
     log.purge(through, tombstones, throttle);
-    deleteLostLogs(context);
+    
     mark().write(swept);
   }
 
@@ -60,6 +60,11 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
       }
     }
     context.backups().setAside(backup -> !primary.includesRecordsOf(backup.marker()));
+LogMarker logged = LogRemains.reach(context).reaches();
+if (logged.offset() > own.offset() && primary.wasRepairedWithout(logged)) {
+Path aside = context.backups().lostLogs().take(context.layout().writes());
+LoggerFactory.getLogger(CopyFiles.class).warn("This copy's log held writes that its primary does not. It is kept in {}", aside);
+}
   }
 
   static void dropLogAndBackups(CopyContext context) throws IOException {
@@ -74,25 +79,18 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
   static void wipe(CopyContext context, Lineage primary) throws IOException {
     setAsideGivenUp(context, primary);
     dropLogAndBackups(context);
-    deleteLostLogs(context);
+    
     context.backups().finishPruning();
     context.data().prepare();
     context.data().swapIn();
-    if (context.backups().all().isEmpty()) {
+    if (context.backups().backups().isEmpty()) {
       DiskId.wiped(context.layout());
     } else {
       DiskId.renewed(context.layout());
     }
   }
 
-  private static void deleteLostLogs(CopyContext context) throws IOException {
-    for (Path folder : MoreFiles.listFiles(context.layout().log())) {
-      if (folder.getFileName().toString().startsWith(Repair.LOST_PREFIX)) {
-        Folders.delete(folder);
-      }
-    }
-    DurableFiles.sync(context.layout().log());
-  }
+  
 
   @Override
   public Positions purgedOf(Positions inData) throws IOException {

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.core.Io;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.MapMaker;
@@ -77,7 +78,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final Succession succession;
   private final KnownReplicas replicas;
   private final ConfirmedMark confirmed;
-  private final LogRegistry registry;
+  
   private final HeardAnswers answers;
   private final LostWrites losses;
   private volatile boolean obsolete;
@@ -107,7 +108,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
         new CopyLog(
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);
     store = new StoreIncarnation(context, new CopyFiles(context, log));
-    losses = new LostWrites(context, store.fencing(), atStart);
+    losses = new LostWrites(context, store.fencing(), atStart, log::stayOut);
     answers =
         new HeardAnswers(
             control, () -> cleared().thenCompose(cleared -> store.fencing().commitsHeard()));
@@ -122,8 +123,9 @@ final class CopyIncarnation implements CopyHost, Closeable {
             store.fencing().shard(),
             context.identity(),
             () -> records == null ? 0 : records.epochNumber());
-    registry = confirmed.joinedWith(store.fencing());
-    log.start(new CopyLog.Links(store, registry, shard, link, this));
+    var registry = new WitnessedLog(store.fencing(), confirmed.get(), () -> records == null ? Lineage.NONE : records.lineage());
+losses.recall(atStart);
+log.start(new CopyLog.Links(store, registry, shard, link, this));
   }
 
   /** A start commits the log again from its data on, so only an alert lets the mark go back. */
@@ -203,14 +205,19 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return confirmed.get();
   }
 
-  /**
-   * Raises an alert if the log has gone on without writes that the witness knows were confirmed.
-   */
-  void recall(LogMark known, String witness) {
-    if (records != null) {
-      losses.compare(records.lineage(), known, witness);
-    }
-  }
+  /** Raises an alert if the log has gone on without writes that an app says were confirmed. */
+void recall(LogMark told) {
+if (records != null) { losses.compareWithWriter(records.lineage(), told); } }
+
+/** Stops the shard if the log has gone on without writes that another copy knows were confirmed. */
+void learn(LogMark lost, String from) {
+if (records != null) { losses.compare(records.lineage(), lost, from); } }
+
+/** The copy that knows of a loss need not be the one that leads. It blocks. */
+void tellOfLoss() { losses.lost().ifPresent(new OtherCopies(context)::tellOfLoss); }
+
+@Override
+public long lostEnd() { return losses.lost().map(LogMark::getOffset).orElse(0L); }
 
   @Override
   public void heard(ShardState state) {
@@ -370,22 +377,19 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return Streams.concat(
             Stream.of(store.applied()),
             Stream.of(new LogMarker(noted.getEpochId(), noted.getOffset()))
-                .filter(holding()::contains),
+                .filter(end -> holding().contains(end) || remains().contains(end)),
             context.backups().restorable().stream().map(Backup::marker))
         .toList();
   }
 
-  /**
-   * Whether a copy that serves with this lineage has gone on without confirmed writes of this
-   * one's. Records that it lacks were never confirmed, unless it has accepted a loss since. Its log
-   * then starts far beyond this one's end.
-   */
-  boolean isGivenUpBy(Lineage other) {
-    LogMarker end = holding().reaches();
-    return !other.includesRecordsOf(end)
-        && (!other.includesRecordsOf(store.applied())
-            || other.newest().after() - end.offset() > WriteLog.OFFSETS_SKIPPED / 2);
-  }
+  /** Whether a copy that serves with this lineage has gone on without confirmed writes of this one's. */
+boolean isGivenUpBy(Lineage other) {
+LogMarker end = holding().reaches();
+return other.wasRepairedWithout(end) || (!other.includesRecordsOf(end) && !other.includesRecordsOf(store.applied()));
+}
+
+/** Where the log's last sound frame ends, even if the log does not continue the data. It reads files. */
+Holding remains() { return Io.call(() -> LogRemains.reach(context)); }
 
   /** The same, after reading the log to find any damage. */
   Holding soundHolding() throws IOException {
@@ -438,11 +442,11 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   /** How far this node's log is known to have reached before this start. */
   long recordedOffset() {
-    CompletableFuture<Optional<LogMark>> recorded = registry.recordedLog();
+    CompletableFuture<Optional<LogMark>> recorded = store.fencing().recordedLog();
     checkState(
         recorded.isDone(),
         "The node has yet to hear from the authority what it has lost; try again");
-    return Stream.concat(recorded.join().stream(), store.fencing().membersMarks().stream())
+    return Streams.concat(recorded.join().stream(), Stream.of(confirmed.get()), losses.lost().stream(), store.fencing().membersMarks().stream())
         .mapToLong(Marks::reach)
         .max()
         .orElse(0);

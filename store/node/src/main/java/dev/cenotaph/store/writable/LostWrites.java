@@ -1,5 +1,9 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.core.Fatal;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.Optional;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.data.CopyContext;
@@ -15,13 +19,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares a copy's log with the marks that others have of confirmed writes, for one start. A copy
- * confirms nothing in an epoch until it is {@link #cleared}. See journal/marks-of-commits.md.
+ * confirms nothing in an epoch until it is {@link #cleared}. A loss that a member or a copy knows of stops the shard, until an operator repairs it. See journal/marks-of-commits.md.
  * Thread-safe.
  */
 final class LostWrites {
   private final CopyContext context;
   private final Fencing fencing;
   private final Lineage atStart;
+private final KnownLoss known;
+private final Consumer<String> stop;
   private final Set<LogMark> found = new HashSet<>();
   private CompletableFuture<Void> reported = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Void> compared;
@@ -30,12 +36,25 @@ final class LostWrites {
   /** Whether a loss is known, and not only feared. */
   private boolean sure;
 
-  /** {@code atStart} is the lineage before this start has added to it. */
-  LostWrites(CopyContext context, Fencing fencing, Lineage atStart) {
-    this.context = context;
-    this.fencing = fencing;
-    this.atStart = atStart;
-  }
+  private volatile @Nullable LogMark lost;
+
+/**
+ * @param atStart the lineage before this start has added to it
+ * @param stop hears why the shard must stop
+ */
+LostWrites(CopyContext context, Fencing fencing, Lineage atStart, Consumer<String> stop) {
+this.context = context; this.fencing = fencing; this.atStart = atStart; this.stop = stop;
+known = new KnownLoss(context.layout().auditSpool(), context.identity().shard());
+}
+
+/** Takes up a loss that an earlier start found, unless the log has been repaired or put right. */
+void recall(Lineage lineage) {
+if (known.read().isPresent()) { context.warnings().set(List.of()); }
+known.read().ifPresent(mark -> compare(lineage, mark, "This copy"));
+}
+
+/** The end of the confirmed writes whose loss stops the shard. */
+Optional<LogMark> lost() { return Optional.ofNullable(lost); }
 
   /**
    * Completes once the lineage has been compared with the marks that a majority of the members had
@@ -62,26 +81,36 @@ final class LostWrites {
   }
 
   /** For a witness that keeps no mark for others, so that one report is enough. */
-  synchronized void compare(Lineage lineage, LogMark known, String witness) {
-    if (!sure && lineage.dropped(known)) {
-      report(known, witness);
-    }
-  }
+synchronized void compare(Lineage lineage, LogMark mark, String witness) {
+if (lost == null && lineage.dropped(mark)) { report(mark, witness); } }
 
-  private synchronized void report(LogMark lost, String witness) {
-    if (!sure) {
-      sure = true;
-      alert(
-          String.format(
-              Locale.ROOT,
-              ("%s knows of confirmed writes up to offset %d, and the shard has gone on without the last"
-                  + " of them. Its disks were put back. Have the apps repeat their writes from just"
-                  + " before that, and restart this node to end the alert"),
-              witness,
-              lost.getOffset()));
-    }
-    record(lost);
-  }
+/** An app's mark may be of another cluster, and no app may stop a shard. So it only raises the alert. */
+synchronized void compareWithWriter(Lineage lineage, LogMark told) {
+if (!sure && lineage.dropped(told)) {
+sure = true;
+alert(describe(told, "A writer") + ". Have the apps repeat their writes from just before that, and restart this node to end the alert");
+record(told);
+} }
+
+private synchronized void report(LogMark mark, String witness) {
+if (lost == null) {
+sure = true;
+lost = mark;
+stop.accept(describe(mark, witness));
+alert(describe(mark, witness) + ". Run \"cenotaph accept-loss\", and have the apps repeat their writes from just before that");
+save(mark);
+}
+record(mark);
+}
+
+private void save(LogMark mark) {
+try { known.write(mark); } catch (UncheckedIOException e) {
+Fatal.halt("Cannot note the loss of confirmed writes", e);
+} }
+
+private static String describe(LogMark mark, String witness) {
+return String.format(Locale.ROOT, "%s knows of confirmed writes up to offset %d, and the shard has gone on without the last of them. Its disks were put back", witness, mark.getOffset());
+}
 
   private synchronized void reportDoubt(LogMark written) {
     if (found.isEmpty()) {
@@ -105,10 +134,8 @@ final class LostWrites {
     context.warnings().set(List.of(fault.build()));
   }
 
-  private void record(LogMark lost) {
-    if (found.add(lost)) {
-      boolean before = atStart.dropped(lost) || atStart.mayHaveDropped(lost);
-      reported = CompletableFuture.allOf(reported, fencing.reportLoss(lost, before));
-    }
-  }
+  private void record(LogMark mark) {
+if (found.add(mark)) {
+boolean before = atStart.dropped(mark) || atStart.mayHaveDropped(mark);
+reported = CompletableFuture.allOf(reported, fencing.reportLoss(mark, before)); } }
 }

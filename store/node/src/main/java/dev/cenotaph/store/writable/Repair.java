@@ -1,5 +1,11 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.store.data.Folders;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Comparator;
+import dev.cenotaph.store.data.LostLogs;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.DurableFiles;
@@ -37,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * thread.
  */
 final class Repair {
-  static final String LOST_PREFIX = "lost-";
+  
 
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
@@ -106,25 +112,34 @@ final class Repair {
               .formatted(best.backup() == null ? best.node() : best.backup().folder(), damage));
     }
     boolean wantsLog = options.from() == null || own.node().equals(options.from());
-    remains = wantsLog ? addOwnLog(primary) : null;
-  }
+    remains = wantsLog ? addLogs(primary, options.from() == null) : null;
+}
 
-  private @Nullable LogRemains addOwnLog(CopyIncarnation primary) throws IOException {
-    if (!best.equals(own)) {
-      return LogRemains.addTo(data.incomingMarker(), lineageOfBest(), () -> {}, context, fences);
-    }
-    // A copy whose log continues its data applies that as it closes, as far as any damage.
-    if (primary.hasReadableLog() && primary.log().loss() == null && !ownLog.goesFurtherThan(own)) {
-      return null;
-    }
-    LogMarker applied = primary.store().applied();
-    return LogRemains.addTo(
-        applied,
-        lineageOfBest(),
-        () -> primary.store().snapshot(data.prepare(), applied),
-        context,
-        fences);
-  }
+/** Adds this copy's log, and then those of the copies that cannot take the shard over. */
+private @Nullable LogRemains addLogs(CopyIncarnation primary, boolean ofOthers) throws IOException {
+List<Holding> further = salvageable.stream()
+  .filter(other -> ofOthers)
+  .flatMap(other -> new OtherCopies(context).askAboutLog(other.node()).stream())
+  .filter(log -> log.lastRecord() > best.lastRecord())
+  .sorted(Comparator.comparingLong(Holding::lastRecord))
+  .toList();
+// A copy whose log continues its data applies that as it closes, as far as any damage.
+if (best.equals(own) && further.isEmpty() && primary.hasReadableLog() && primary.log().loss() == null && !ownLog.goesFurtherThan(own)) {
+  return null;
+}
+LogMarker base = best.equals(own) ? primary.store().applied() : data.incomingMarker();
+Supplier<Path> ready = Suppliers.memoize(() -> {
+  if (best.equals(own)) { Io.run(() -> primary.store().snapshot(data.prepare(), base)); }
+  return data.incoming();
+});
+var sum = new LogRemains(List.of(), lineageOfBest(), base).plus(context.layout().writeLog(), ready::get, context, fences);
+for (Holding other : further) {
+  Path scratch = ready.get().resolve("other-log");
+  sum = sum.plus(Salvage.fetchLog(context, other.node(), scratch, fences), ready::get, context, fences);
+  Folders.delete(scratch);
+}
+return sum.added().isEmpty() ? null : sum;
+}
 
   /** Adds the replicas' copies to the sources. */
   private void hearReplicas(List<String> replicas, Survivors survivors, List<String> excused) {
@@ -263,12 +278,9 @@ final class Repair {
    */
   RepairReport carryOut(long highestRecorded) throws IOException {
     Path writes = context.layout().writes();
-    if (Files.exists(writes)) {
-      Path aside = writes.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
-      DurableFiles.rename(writes, aside);
-      LOG.warn("What was left of the log is now in {}. The next purge deletes it.", aside);
-    }
     Lineage lineage = remains == null ? lineageOfBest() : remains.lineage();
+LostLogs lostLogs = context.backups().lostLogs();
+Path lostLog = Files.exists(writes) ? lostLogs.take(writes) : null;
     String setAside = null;
     if (!best.equals(own)) {
       if (isGivenUp(own.reaches(), lineage) || (bestIsDamaged && own.reaches().offset() > 0)) {
@@ -306,8 +318,12 @@ final class Repair {
     }
     WriteLog.create(context.layout().writeLog(), start, lineage.through(kept), random);
 
-    var report =
-        new RepairReport(
+    if (lostLog != null && LogRemains.isSpent(lostLog, lineage.through(kept), remains)) {
+lostLogs.delete(lostLog); } else if (lostLog != null) {
+LOG.warn("The old log may hold writes that could not be added. It is set aside in {}", lostLog);
+setAside = Objects.requireNonNullElse(setAside, lostLog.toString());
+}
+var report = new RepairReport(
             best.describe(),
             allKnown().filter(source -> !source.equals(best)).map(Holding::describe).toList(),
             absent,
@@ -343,7 +359,7 @@ final class Repair {
 
   /** Whether a copy may hold records that the chosen one lacks. */
   private boolean isGivenUp(LogMarker copy, Lineage ofBest) {
-    long end = remains == null ? best.reaches().offset() : remains.end();
+    long end = remains == null ? best.reaches().offset() : remains.end().offset();
     return copy.offset() > 0 && !ofBest.through(end).includes(copy);
   }
 }

@@ -85,8 +85,8 @@ final class Succession {
 
   private static Predicate<Holding> hasAllOf(CopyIncarnation own) {
     List<LogMarker> ends = own.confirmedEnds();
-    return other ->
-        other.lineage().includes(other.reaches())
+    LogMarker logged = own.remains().reaches();
+return other -> other.lineage().includes(other.reaches()) && !other.lineage().wasRepairedWithout(logged)
             && ends.stream().allMatch(other::contains)
             && !own.isGivenUpBy(other.lineage());
   }

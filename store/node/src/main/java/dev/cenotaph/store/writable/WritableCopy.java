@@ -140,7 +140,7 @@ public final class WritableCopy implements NodeRole {
     CopyIncarnation now = current;
     // Only a log that takes writes speaks for the shard.
     if (now.log().writer() != null) {
-      now.recall(told, "A writer");
+      now.recall(told);
     }
   }
 
@@ -338,8 +338,8 @@ public final class WritableCopy implements NodeRole {
     if (primary != null || current.shardHasStopped()) {
       current.reseed().keepOnlyFrom(primary);
     }
-    askForSoundRows(primary);
-    Reseed.Seed seeded = current.reseed().ready();
+    if (primary != null) { current.tellOfLoss(); }
+askForSoundRows(primary); Reseed.Seed seeded = current.reseed().ready();
     if (seeded != null && !current.isObsolete()) {
       replace(
           seeded.lineage(),

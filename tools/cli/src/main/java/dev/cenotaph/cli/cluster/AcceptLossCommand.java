@@ -137,7 +137,10 @@ public final class AcceptLossCommand extends NodeCommand {
       lines.add(absent + " did not answer. If it returns with more, it keeps its rows.");
     }
     if (report.setAside() != null) {
-      lines.add("Its former rows are in the backup " + report.setAside() + ", while that is kept.");
+      lines.add(
+          report.setAside().matches(".*/lost-\\d+")
+              ? "The rest of its log is in " + report.setAside() + ", until it expires as a backup."
+              : "Its former rows are in the backup " + report.setAside() + ", while that is kept.");
     }
     return lines;
   }
