@@ -119,19 +119,25 @@ public final class BorrowedSegments implements Closeable {
   }
 
   /** Makes the links so far durable, and their values. */
-public void sync() throws IOException {
-Map.Entry<Long, Link> last = links.lastEntry();
-if (last != null) { syncNewest(last.getValue().file); DurableFiles.sync(folder); }
-}
+  public void sync() throws IOException {
+    Map.Entry<Long, Link> last = links.lastEntry();
+    if (last != null) {
+      syncNewest(last.getValue().file);
+      DurableFiles.sync(folder);
+    }
+  }
 
-/**
- * Syncs the segment that an engine borrowed last. The log may have synced its last values only in
- * its node's journal, which the engine must not need. It syncs each segment that it leaves.
- */
-public static void syncNewest(Path link) throws IOException {
-try { DurableFiles.sync(link); } catch (NoSuchFileException e) {
-// A purge has moved its values and dropped it.
-} }
+  /**
+   * Syncs the segment that an engine borrowed last. The log may have synced its last values only in
+   * its node's journal, which the engine must not need. It syncs each segment that it leaves.
+   */
+  public static void syncNewest(Path link) throws IOException {
+    try {
+      DurableFiles.sync(link);
+    } catch (NoSuchFileException e) {
+      // A purge has moved its values and dropped it.
+    }
+  }
 
   /** Has later values borrow afresh, from the log as it is then. */
   public void cut() {

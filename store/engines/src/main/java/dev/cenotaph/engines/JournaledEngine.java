@@ -40,26 +40,30 @@ public final class JournaledEngine implements Engine, Closeable {
 
   private final Path folder;
   private final RowEngine.Opener opener;
-private final RowEngine rows;
+  private final RowEngine rows;
   private final SweepJournal journal;
   private final StampFile stamps;
   private final Object resumePointLock = new Object();
   private volatile LogMarker marker;
 
-/** Changes under both this object's lock and that of the resume point. */
-private long flushes;
+  /** Changes under both this object's lock and that of the resume point. */
+  private long flushes;
 
   private volatile boolean sweepsToRedo;
   private volatile Runnable onFailedSweep = () -> {};
 
   private JournaledEngine(
-      Path folder, RowEngine.Opener opener, RowEngine rows, ResumePoint saved, StoredWrites.Bounds bounds)
+      Path folder,
+      RowEngine.Opener opener,
+      RowEngine rows,
+      ResumePoint saved,
+      StoredWrites.Bounds bounds)
       throws IOException {
     this.folder = folder;
     this.rows = rows;
     this.opener = opener;
-marker = saved.marker();
-flushes = saved.flush();
+    marker = saved.marker();
+    flushes = saved.flush();
     stamps = new StampFile(folder, bounds);
     journal =
         new SweepJournal(
@@ -91,7 +95,7 @@ flushes = saved.flush();
       throw new IOException(folder + " has lost its rows; empty it or restore a backup");
     }
     requireCurrent(folder, opener, saved);
-RowEngine rows = opener.open(folder.resolve(ROWS));
+    RowEngine rows = opener.open(folder.resolve(ROWS));
     try {
       if (rows.openedUnflushed() && saved.marker().offset() > 0) {
         throw new IOException(folder + " has lost some of its files; empty it or restore a backup");
@@ -103,20 +107,31 @@ RowEngine rows = opener.open(folder.resolve(ROWS));
     }
   }
 
-  private static void requireCurrent(Path folder, RowEngine.Opener opener, ResumePoint saved) throws IOException {
-if (saved.flush() == 0) { return; }
-for (Path part : opener.parts(folder.resolve(ROWS))) {
-FlushStamp found = FlushStamp.read(part);
-if (found == null ? !opener.mayLoseStamp() : found.isBefore(saved.stamp())) {
-throw new IOException(part + " is older than the rest of " + folder + ", or has lost some of its files; empty that or restore a backup");
-} } }
+  private static void requireCurrent(Path folder, RowEngine.Opener opener, ResumePoint saved)
+      throws IOException {
+    if (saved.flush() == 0) {
+      return;
+    }
+    for (Path part : opener.parts(folder.resolve(ROWS))) {
+      FlushStamp found = FlushStamp.read(part);
+      if (found == null ? !opener.mayLoseStamp() : found.isBefore(saved.stamp())) {
+        throw new IOException(
+            part
+                + " is older than the rest of "
+                + folder
+                + ", or has lost some of its files; empty that or restore a backup");
+      }
+    }
+  }
 
-/** The stamps come first, so that a crash leaves none behind its folder's checkpoint. */
-private void stamp(Path in, FlushStamp stamp) throws IOException {
-for (Path part : opener.parts(in.resolve(ROWS))) { stamp.write(part); }
-}
+  /** The stamps come first, so that a crash leaves none behind its folder's checkpoint. */
+  private void stamp(Path in, FlushStamp stamp) throws IOException {
+    for (Path part : opener.parts(in.resolve(ROWS))) {
+      stamp.write(part);
+    }
+  }
 
-/** The marker of a data folder or backup that is not open. */
+  /** The marker of a data folder or backup that is not open. */
   public static LogMarker markerOf(Path folder) throws IOException {
     return ResumePoint.read(folder).marker();
   }
@@ -218,10 +233,10 @@ for (Path part : opener.parts(in.resolve(ROWS))) { stamp.write(part); }
       sweepsToRedo = false;
       SweepJournal.Cut cut = journal.cut();
       stamps.saveAfter(rows::flush, folder);
-stamp(folder, new FlushStamp(offset, flushes + 1));
+      stamp(folder, new FlushStamp(offset, flushes + 1));
       synchronized (resumePointLock) {
         flushes++;
-resumeAt(new LogMarker(logId.getAsLong(), offset), cut);
+        resumeAt(new LogMarker(logId.getAsLong(), offset), cut);
       }
       journal.dropBefore(cut.nextFile());
     } catch (UncheckedIOException e) {
@@ -258,8 +273,8 @@ resumeAt(new LogMarker(logId.getAsLong(), offset), cut);
     new HeldModulus(backup).write(new HeldModulus(folder).read());
     stamps.saveWithSnapshot(rows, backup.resolve(ROWS), backup);
     var point = new ResumePoint(applied, start, flushes + 1);
-stamp(backup, point.stamp());
-point.write(backup);
+    stamp(backup, point.stamp());
+    point.write(backup);
   }
 
   /** What the folder's {@link PurgeMark} says. */
@@ -292,8 +307,10 @@ point.write(backup);
     synchronized (this) {
       Io.checked(() -> stamps.purge(tombstones));
     }
-    for (Path part : opener.parts(folder.resolve(ROWS))) { KeptLinks.refuseIn(part); }
-new PurgeMark(folder).write(swept);
+    for (Path part : opener.parts(folder.resolve(ROWS))) {
+      KeptLinks.refuseIn(part);
+    }
+    new PurgeMark(folder).write(swept);
   }
 
   /** Sets the folder's {@link HeldModulus}. */

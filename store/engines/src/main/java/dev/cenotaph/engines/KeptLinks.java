@@ -1,8 +1,8 @@
 package dev.cenotaph.engines;
 
-import dev.cenotaph.core.FileTrees;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -22,8 +22,8 @@ public final class KeptLinks {
   /**
    * Gives each link in a folder a second name.
    *
-   * @param asTrash makes a name whose file the engine deletes at its next start. An operator has put
-   *     the file in the link's place by then.
+   * @param asTrash makes a name whose file the engine deletes at its next start. An operator has
+   *     put the file in the link's place by then.
    */
   public static void keepAll(Path folder, UnaryOperator<String> asTrash) throws IOException {
     for (Path file : MoreFiles.listFiles(folder)) {
@@ -32,11 +32,15 @@ public final class KeptLinks {
   }
 
   /** Throws if the folder holds a link. */
-static void refuseIn(Path folder) throws IOException {
-for (Path file : MoreFiles.listFiles(folder)) {
-if (Files.isSymbolicLink(file)) { throw FileTrees.linkRefused(file); } } }
+  static void refuseIn(Path folder) throws IOException {
+    for (Path file : MoreFiles.listFiles(folder)) {
+      if (Files.isSymbolicLink(file)) {
+        throw FileTrees.linkRefused(file);
+      }
+    }
+  }
 
-/** Gives one file a second name, if it is a link. */
+  /** Gives one file a second name, if it is a link. */
   public static void keep(Path file, UnaryOperator<String> asTrash) throws IOException {
     String name = file.getFileName().toString();
     if (Files.isSymbolicLink(file) && !name.contains(MARK)) {

@@ -20,19 +20,23 @@ record ResumePoint(LogMarker marker, SweepJournal.Cut cut, long flush) {
     Checkpoint saved = Checkpoint.parseFrom(bytes);
     return new ResumePoint(
         new LogMarker(saved.getLogId(), saved.getLogOffset()),
-        new SweepJournal.Cut(saved.getFirstJournal(), Positions.from(saved.getProgress())), saved.getFlush());
+        new SweepJournal.Cut(saved.getFirstJournal(), Positions.from(saved.getProgress())),
+        saved.getFlush());
   }
 
-  FlushStamp stamp() { return new FlushStamp(marker.offset(), flush); }
+  FlushStamp stamp() {
+    return new FlushStamp(marker.offset(), flush);
+  }
 
-/** Replaces the folder's checkpoint; a crash leaves the old one or the new. */
+  /** Replaces the folder's checkpoint; a crash leaves the old one or the new. */
   void write(Path folder) throws IOException {
     cell(folder)
         .write(
             Checkpoint.newBuilder()
                 .setLogId(marker.logId())
                 .setLogOffset(marker.offset())
-                .setFlush(flush).setFirstJournal(cut.nextFile())
+                .setFlush(flush)
+                .setFirstJournal(cut.nextFile())
                 .setProgress(cut.progress().toMessage())
                 .build()
                 .toByteArray());

@@ -43,13 +43,18 @@ public interface RowEngine extends Closeable {
      * rest.
      */
     default boolean wouldCreate(Path folder) {
-      return !Files.isDirectory(folder); }
+      return !Files.isDirectory(folder);
+    }
 
-/** The folders that each get a {@link FlushStamp}, since each could be put back by itself. */
-default List<Path> parts(Path folder) { return List.of(folder); }
+    /** The folders that each get a {@link FlushStamp}, since each could be put back by itself. */
+    default List<Path> parts(Path folder) {
+      return List.of(folder);
+    }
 
-/** Whether a start under release 0.6.0 deletes the stamp, so that its absence shows nothing. */
-default boolean mayLoseStamp() { return false; }
+    /** Whether a start under release 0.6.0 deletes the stamp, so that its absence shows nothing. */
+    default boolean mayLoseStamp() {
+      return false;
+    }
   }
 
   void apply(List<Change> changes) throws IOException;

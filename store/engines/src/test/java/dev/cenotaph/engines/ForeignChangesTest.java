@@ -13,12 +13,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,7 +74,8 @@ class ForeignChangesTest {
   @ParameterizedTest
   @CsvSource({"KEY_VALUE, .sst", "SEARCH, .cfs"})
   @Timeout(60)
-void aLinkOutlastsTheMergeOfItsFileAndGoesOnceTheFileIsBack(StoreKind kind, String ending) throws Exception {
+  void aLinkOutlastsTheMergeOfItsFileAndGoesOnceTheFileIsBack(StoreKind kind, String ending)
+      throws Exception {
     Path moved = elsewhere.resolve("moved");
     try (JournaledEngine engine = open(kind)) {
       engine.apply(List.of(put(1, "ann", 1, "k", "text"), put(2, "bob", 1, "k", "text")));
@@ -90,7 +89,10 @@ void aLinkOutlastsTheMergeOfItsFileAndGoesOnceTheFileIsBack(StoreKind kind, Stri
 
       engine.sweep(everyRowOf("ann"), 10);
       engine.checkpoint(engine.marker());
-      assertThatThrownBy(() -> engine.purge(Positions.of(1), Rows.tombstones(Map.of("ann", 2L)), Throttle.NONE)).hasMessageContaining("symbolic link");
+      assertThatThrownBy(
+              () ->
+                  engine.purge(Positions.of(1), Rows.tombstones(Map.of("ann", 2L)), Throttle.NONE))
+          .hasMessageContaining("symbolic link");
       assertThat(file).doesNotExist();
     }
 
@@ -98,7 +100,9 @@ void aLinkOutlastsTheMergeOfItsFileAndGoesOnceTheFileIsBack(StoreKind kind, Stri
     assertThat(links).hasSize(1);
     Files.move(moved, links.get(0), StandardCopyOption.REPLACE_EXISTING);
     try (var unused = open(kind)) {
-      while (Files.exists(links.get(0))) { Thread.sleep(10); }
+      while (Files.exists(links.get(0))) {
+        Thread.sleep(10);
+      }
     }
   }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param others the other copies that were found
  * @param absent the replicas and copies that did not answer, and keep whatever more they hold
  * @param recordedOffset how far the authority knew the lost log to have reached
- * @param setAside the backup in which the node's own data went, if it had rows that were given up. Otherwise the remains of its log, if those may hold writes that could not be added
+ * @param setAside the backup in which the node's own data went, if it had rows that were given up.
+ *     Otherwise the remains of its log, if those may hold writes that could not be added
  * @param fromLog the writes that the remains of logs added to the copy that was kept
  */
 public record RepairReport(

@@ -1,6 +1,5 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.store.data.Links;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.FenceLog;
@@ -18,6 +17,7 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.Links;
 import dev.cenotaph.store.data.LiveJournal;
 import dev.cenotaph.store.data.NodeFences;
 import dev.cenotaph.store.data.OldDeadLetters;
@@ -72,7 +72,7 @@ public final class Restore {
     StoreSpec store = Peers.storeOf(config);
     try (NodeLock ignored = NodeLock.acquire(config)) {
       Links.refuseIn(Layout.of(config), Layout.of(config));
-new NodeFences(config).gather();
+      new NodeFences(config).gather();
       LiveJournal.replay(config);
       List<Step> steps = new ArrayList<>();
       for (int shard : Layout.shardsOf(config)) {

@@ -1,7 +1,6 @@
 package dev.cenotaph.store;
 
 import com.google.common.base.Joiner;
-import java.nio.file.Path;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.StoredRow;
@@ -32,6 +31,7 @@ import dev.cenotaph.store.split.SplitHost;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -315,7 +315,9 @@ public final class ShardCopy implements Store, Closeable {
       return e.getMessage();
     }
     List<Path> aside = context.backups().keptAside();
-if (!aside.isEmpty()) { return "It has backups that were set aside, in " + Joiner.on(" and ").join(aside); }
+    if (!aside.isEmpty()) {
+      return "It has backups that were set aside, in " + Joiner.on(" and ").join(aside);
+    }
     return role.whyIrreplaceable();
   }
 

@@ -185,43 +185,47 @@ class DiskIdentityTest {
 
   @Test
   void theMembersKeepACopyOutWhoseSpoolWentBackWithItsLog() throws Exception {
-putEverythingBackByOneWrite();
+    putEverythingBackByOneWrite();
 
-node.start(NO_TRIMMING);
+    node.start(NO_TRIMMING);
 
-assertThat(node.awaitLoss()).contains("reached offset 6");
-assertThat(node.repair(RepairOptions.NONE).recordedOffset()).isEqualTo(6);
-assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
-}
+    assertThat(node.awaitLoss()).contains("reached offset 6");
+    assertThat(node.repair(RepairOptions.NONE).recordedOffset()).isEqualTo(6);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+  }
 
   @Test
   void nothingIsServedBeforeTheComparison() throws Exception {
-putEverythingBackByOneWrite();
-node.record.marksGathered = new CompletableFuture<>();
-node.start(NO_TRIMMING);
+    putEverythingBackByOneWrite();
+    node.record.marksGathered = new CompletableFuture<>();
+    node.start(NO_TRIMMING);
 
-until(() -> StoreStatus.AWAITING_AUTHORITY.equals(node.store().status().notServing()));
-Awaitility.await().during(Duration.ofMillis(300)).until(() -> !node.leads());
-node.record.marksGathered.complete(null);
+    until(() -> StoreStatus.AWAITING_AUTHORITY.equals(node.store().status().notServing()));
+    Awaitility.await().during(Duration.ofMillis(300)).until(() -> !node.leads());
+    node.record.marksGathered.complete(null);
 
-node.awaitLoss();
-}
+    node.awaitLoss();
+  }
 
-@Test
-void noWriteIsConfirmedBeforeTheAlertOfAFearedLossIsCommitted() throws Exception {
-LogMark feared = putEverythingBackByOneWrite().toBuilder().setOffset(5).setWritten(6).build();
-node.record.committed = List.of(feared);
-node.record.lossReported = new CompletableFuture<>();
-node.serve(NO_TRIMMING);
+  @Test
+  void noWriteIsConfirmedBeforeTheAlertOfAFearedLossIsCommitted() throws Exception {
+    LogMark feared = putEverythingBackByOneWrite().toBuilder().setOffset(5).setWritten(6).build();
+    node.record.committed = List.of(feared);
+    node.record.lossReported = new CompletableFuture<>();
+    node.serve(NO_TRIMMING);
 
-var write = CompletableFuture.runAsync(() -> Assertions.assertThatNoException().isThrownBy(() -> node.put("bob", 0, 1)));
-until(() -> node.store().confirmed().getEpochId() != feared.getEpochId());
-Awaitility.await().during(Duration.ofMillis(300)).until(() -> !write.isDone() && node.record.committed.equals(List.of(feared)));
-node.record.lossReported.complete(null);
+    var write =
+        CompletableFuture.runAsync(
+            () -> Assertions.assertThatNoException().isThrownBy(() -> node.put("bob", 0, 1)));
+    until(() -> node.store().confirmed().getEpochId() != feared.getEpochId());
+    Awaitility.await()
+        .during(Duration.ofMillis(300))
+        .until(() -> !write.isDone() && node.record.committed.equals(List.of(feared)));
+    node.record.lossReported.complete(null);
 
-write.get();
-assertThat(node.record.losses).containsExactly(Map.entry(feared, false));
-}
+    write.get();
+    assertThat(node.record.losses).containsExactly(Map.entry(feared, false));
+  }
 
   @Test
   void aMemberThatAnswersOnlyAfterAnotherStartStillStopsTheShardUntilARepair() throws Exception {
@@ -239,14 +243,14 @@ assertThat(node.record.losses).containsExactly(Map.entry(feared, false));
     until(() -> !node.record.losses.isEmpty());
     assertThat(node.alerts()).contains("WRITES_LOST", "The authority knows", "offset 6");
     assertThat(node.record.losses).containsExactly(Map.entry(lost, true));
-assertThat(node.leads()).isFalse();
-node.record.ofLateMember = List.of();
-node.close();
-node.start(NO_TRIMMING);
-assertThat(node.awaitLoss()).contains("offset 6");
-node.repair(RepairOptions.NONE);
-assertThat(node.keysOf("bob")).isEqualTo(keys(0, 4));
-assertThat(node.alerts()).isEmpty();
+    assertThat(node.leads()).isFalse();
+    node.record.ofLateMember = List.of();
+    node.close();
+    node.start(NO_TRIMMING);
+    assertThat(node.awaitLoss()).contains("offset 6");
+    node.repair(RepairOptions.NONE);
+    assertThat(node.keysOf("bob")).isEqualTo(keys(0, 4));
+    assertThat(node.alerts()).isEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.cenotaph.store;
 
-import java.util.ArrayList;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.cenotaph.store.data.LeftShard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -116,42 +116,45 @@ class LinkedFoldersTest {
   }
 
   @Test
-void aCopyThatLeavesDeletesOnlyWhatItWrote() throws Exception {
-node.close();
-List<Path> foreign = new ArrayList<>();
-for (Path folder : List.of(node.layout().data(), node.layout().log(), node.layout().backups())) {
-foreign.add(Files.writeString(folder.resolve("authority.zip"), "the only one"));
-foreign.add(Files.createDirectories(folder.resolve("payroll/2026")));
-}
+  void aCopyThatLeavesDeletesOnlyWhatItWrote() throws Exception {
+    node.close();
+    List<Path> foreign = new ArrayList<>();
+    for (Path folder :
+        List.of(node.layout().data(), node.layout().log(), node.layout().backups())) {
+      foreign.add(Files.writeString(folder.resolve("authority.zip"), "the only one"));
+      foreign.add(Files.createDirectories(folder.resolve("payroll/2026")));
+    }
 
-new LeftShard(node.config(), 0).delete();
+    new LeftShard(node.config(), 0).delete();
 
-assertThat(foreign).allMatch(Files::exists);
-assertThat(LiveFiles.holding(node.home(), "00001")).isEmpty();
-}
+    assertThat(foreign).allMatch(Files::exists);
+    assertThat(LiveFiles.holding(node.home(), "00001")).isEmpty();
+  }
 
-@Test
-void aStartDoesNotEmptyAnotherProgramsTrash() throws Exception {
-node.close();
-Path foreign = Files.createDirectories(node.layout().backups().resolve("trash/payroll"));
+  @Test
+  void aStartDoesNotEmptyAnotherProgramsTrash() throws Exception {
+    node.close();
+    Path foreign = Files.createDirectories(node.layout().backups().resolve("trash/payroll"));
 
-assertThatThrownBy(() -> node.start(NO_TRIMMING)).hasMessageContaining("did not write");
+    assertThatThrownBy(() -> node.start(NO_TRIMMING)).hasMessageContaining("did not write");
 
-assertThat(foreign).exists();
-}
+    assertThat(foreign).exists();
+  }
 
-@Test
-void aLinkMayNotPutTheLogWhereARestoreDeletes() throws Exception {
-node.close();
-Path log = link(node.layout().log(), new DataFolder(node.layout().data()).current().resolve("log"));
+  @Test
+  void aLinkMayNotPutTheLogWhereARestoreDeletes() throws Exception {
+    node.close();
+    Path log =
+        link(node.layout().log(), new DataFolder(node.layout().data()).current().resolve("log"));
 
-assertThatThrownBy(() -> Restore.newest(node.config(), "test")).hasMessageContaining("lies inside");
-assertThatThrownBy(() -> node.start(NO_TRIMMING)).hasMessageContaining("lies inside");
+    assertThatThrownBy(() -> Restore.newest(node.config(), "test"))
+        .hasMessageContaining("lies inside");
+    assertThatThrownBy(() -> node.start(NO_TRIMMING)).hasMessageContaining("lies inside");
 
-assertThat(log.resolve("writes")).exists();
-}
+    assertThat(log.resolve("writes")).exists();
+  }
 
-private Path link(Path folder) throws IOException {
+  private Path link(Path folder) throws IOException {
     return link(folder, otherDisk.resolve(folder.getFileName()));
   }
 

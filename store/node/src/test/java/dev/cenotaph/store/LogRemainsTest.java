@@ -1,6 +1,5 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.participant.BackupCatalog;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
@@ -14,6 +13,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.store.data.DataFolder;
@@ -130,42 +130,43 @@ class LogRemainsTest {
   }
 
   @Test
-void aLogWithWritesThatNoRepairCanReadOutlivesPurgesAndIsListedUntilItIsTakenAway() throws Exception {
-node = new TestNode(dir, StoreKind.KEY_VALUE);
-node.replicas = List.of();
-node.serve(NO_TRIMMING);
-node.put("ann", 0, 3);
-node.close();
-TestNode.delete(node.layout().data());
-TestNode.damage(node.layout().writes(), "00001".repeat(60));
+  void aLogWithWritesThatNoRepairCanReadOutlivesPurgesAndIsListedUntilItIsTakenAway()
+      throws Exception {
+    node = new TestNode(dir, StoreKind.KEY_VALUE);
+    node.replicas = List.of();
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 3);
+    node.close();
+    TestNode.delete(node.layout().data());
+    TestNode.damage(node.layout().writes(), "00001".repeat(60));
 
-Path remains = Path.of(node.repair(RepairOptions.NONE).setAside());
-node.erased.add("gone");
-node.purge(() -> {});
-node.close();
-node.serve(NO_TRIMMING);
+    Path remains = Path.of(node.repair(RepairOptions.NONE).setAside());
+    node.erased.add("gone");
+    node.purge(() -> {});
+    node.close();
+    node.serve(NO_TRIMMING);
 
-assertThat(LiveFiles.holding(remains, "00001".repeat(40))).isNotEmpty();
-assertThat(listed()).contains(remains.getFileName().toString());
-assertThat(node.store().whyIrreplaceable()).contains(remains.toString());
-TestNode.delete(remains);
-until(() -> !listed().contains(remains.getFileName().toString()));
-}
+    assertThat(LiveFiles.holding(remains, "00001".repeat(40))).isNotEmpty();
+    assertThat(listed()).contains(remains.getFileName().toString());
+    assertThat(node.store().whyIrreplaceable()).contains(remains.toString());
+    TestNode.delete(remains);
+    until(() -> !listed().contains(remains.getFileName().toString()));
+  }
 
-@Test
-void aLogOfWhichEveryWriteWasAddedIsDeleted() throws Exception {
-loseAllButTheLog(StoreKind.KEY_VALUE, 0);
+  @Test
+  void aLogOfWhichEveryWriteWasAddedIsDeleted() throws Exception {
+    loseAllButTheLog(StoreKind.KEY_VALUE, 0);
 
-assertThat(node.repair(new RepairOptions(null, List.of("copy-0"))).setAside()).isNull();
+    assertThat(node.repair(new RepairOptions(null, List.of("copy-0"))).setAside()).isNull();
 
-assertThat(node.layout().log().toFile().list()).noneMatch(name -> name.startsWith("lost-"));
-}
+    assertThat(node.layout().log().toFile().list()).noneMatch(name -> name.startsWith("lost-"));
+  }
 
-private List<String> listed() throws Exception {
-return node.custody().backups().backups().stream().map(BackupCatalog.Entry::id).toList();
-}
+  private List<String> listed() throws Exception {
+    return node.custody().backups().backups().stream().map(BackupCatalog.Entry::id).toList();
+  }
 
-/** Gives the replica, which has stopped after so many rows. */
+  /** Gives the replica, which has stopped after so many rows. */
   private TestNode loseAllButTheLog(StoreKind kind, int onReplica) throws Exception {
     node = new TestNode(dir, kind);
     node.serve(TestNode.EAGER_TRIMMING);

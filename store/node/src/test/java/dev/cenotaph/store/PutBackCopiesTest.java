@@ -93,41 +93,43 @@ class PutBackCopiesTest {
     assertThat(primary.alerts()).isEmpty();
 
     primary.store().recall(told);
-assertThat(primary.alerts()).contains("WRITES_LOST", "A writer knows");
-assertThat(primary.leads()).isTrue();
+    assertThat(primary.alerts()).contains("WRITES_LOST", "A writer knows");
+    assertThat(primary.leads()).isTrue();
 
-shard.start(third);
+    shard.start(third);
 
-until(() -> shard.authority.state().getStoppedBecause().contains("has gone on without"));
-assertThat(primary.alerts()).contains("WRITES_LOST", third.name() + " knows", "offset 6");
-until(() -> shard.nodes.stream().noneMatch(TestNode::leads));
-}
+    until(() -> shard.authority.state().getStoppedBecause().contains("has gone on without"));
+    assertThat(primary.alerts()).contains("WRITES_LOST", third.name() + " knows", "offset 6");
+    until(() -> shard.nodes.stream().noneMatch(TestNode::leads));
+  }
 
-@Test
-void aMemberThatAnswersLateStopsThemUntilARepair() throws Exception {
-shard.nodes.forEach(node -> node.record.committed = List.of());
-startThePairOnOldDisks();
-TestNode primary = shard.primary();
-primary.put("bob", 0, 2);
+  @Test
+  void aMemberThatAnswersLateStopsThemUntilARepair() throws Exception {
+    shard.nodes.forEach(node -> node.record.committed = List.of());
+    startThePairOnOldDisks();
+    TestNode primary = shard.primary();
+    primary.put("bob", 0, 2);
 
-shard.followers().stream().filter(pair::contains).forEach(node -> node.record.ofLateMember = List.of(told));
+    shard.followers().stream()
+        .filter(pair::contains)
+        .forEach(node -> node.record.ofLateMember = List.of(told));
 
-until(() -> shard.authority.state().getStoppedBecause().contains("has gone on without"));
-assertThat(pair).noneMatch(TestNode::leads);
-primary.store().acceptLoss(new RepairOptions(null, List.of(third.name()))).get();
-assertThat(shard.primary().keysOf("bob")).isEqualTo(keys(0, 2));
-shard.primary().put("bob", 2, 3);
-}
+    until(() -> shard.authority.state().getStoppedBecause().contains("has gone on without"));
+    assertThat(pair).noneMatch(TestNode::leads);
+    primary.store().acceptLoss(new RepairOptions(null, List.of(third.name()))).get();
+    assertThat(shard.primary().keysOf("bob")).isEqualTo(keys(0, 2));
+    shard.primary().put("bob", 2, 3);
+  }
 
   @Test
   void theMembersKeepThemFromLeadingIfTheSpoolsWentBackToo() throws Exception {
-startThePairOnOldDisks();
+    startThePairOnOldDisks();
 
-assertThat(shard.awaitStopped()).contains("had confirmed writes up to offset 6");
+    assertThat(shard.awaitStopped()).contains("had confirmed writes up to offset 6");
 
-shard.start(third);
-assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 6));
-}
+    shard.start(third);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 6));
+  }
 
   @Test
   void theMarkThatWentAheadOfTheWriteIsEnoughForAnAlert() throws Exception {

@@ -1,6 +1,5 @@
 package dev.cenotaph.store;
 
-import java.nio.file.Files;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
@@ -11,6 +10,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.StoreShards;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -58,41 +58,50 @@ class SalvageTest {
   }
 
   @Test
-void aFormerNodeKeepsALogThatContinuesNoDataOfItsOwnAndARepairAddsIt() throws Exception {
-try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, TestNode.EAGER_TRIMMING)) {
-TestNode holder = shard.nodes.get(0); TestNode former = shard.nodes.get(1); shard.primary().put("ann", 0, 100);
-former.store().backup().get();
-former.store().backup().get();
-until(() -> former.store().status().logStartOffset() > 0);
-holder.awaitCaughtUpWith(shard.primary()); holder.close(); shard.primary().put("ann", 100, 101); former.awaitCaughtUpWith(shard.primary());
-shard.close();
-TestNode.delete(holder.layout().writes());
-holder.record.shard = null;
-holder.alone = true;
-TestNode.delete(former.layout().data());
-TestNode.delete(former.layout().backups());
-former.record.shard = null;
-former.record.reachable = false;
-StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
-map.addNodesBuilder().setName(former.name());
-map.addShardsBuilder().setMoved(true).addCopiesBuilder().setNode(holder.name());
-TestNode.copy(holder.layout().data(), dir.resolve("data"));
-shard.start(holder, former); holder.host().learn(map.build()); former.host().learn(map.build());
+  void aFormerNodeKeepsALogThatContinuesNoDataOfItsOwnAndARepairAddsIt() throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, TestNode.EAGER_TRIMMING)) {
+      TestNode holder = shard.nodes.get(0);
+      TestNode former = shard.nodes.get(1);
+      shard.primary().put("ann", 0, 100);
+      former.store().backup().get();
+      former.store().backup().get();
+      until(() -> former.store().status().logStartOffset() > 0);
+      holder.awaitCaughtUpWith(shard.primary());
+      holder.close();
+      shard.primary().put("ann", 100, 101);
+      former.awaitCaughtUpWith(shard.primary());
+      shard.close();
+      TestNode.delete(holder.layout().writes());
+      holder.record.shard = null;
+      holder.alone = true;
+      TestNode.delete(former.layout().data());
+      TestNode.delete(former.layout().backups());
+      former.record.shard = null;
+      former.record.reachable = false;
+      StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
+      map.addNodesBuilder().setName(former.name());
+      map.addShardsBuilder().setMoved(true).addCopiesBuilder().setNode(holder.name());
+      TestNode.copy(holder.layout().data(), dir.resolve("data"));
+      shard.start(holder, former);
+      holder.host().learn(map.build());
+      former.host().learn(map.build());
 
-holder.repair(new RepairOptions(holder.name(), List.of()));
-assertThat(former.store().whyIrreplaceable()).contains("lacks some of its rows");
+      holder.repair(new RepairOptions(holder.name(), List.of()));
+      assertThat(former.store().whyIrreplaceable()).contains("lacks some of its rows");
 
-holder.loseDisk();
-Files.createDirectories(holder.home());
-TestNode.copy(dir.resolve("data"), holder.layout().data());
-shard.start(holder);
-holder.host().learn(map.build());
-holder.repair(RepairOptions.NONE);
-assertThat(holder.keysOf("ann")).isEqualTo(keys(0, 101));
-assertThat(former.store().whyIrreplaceable()).isNull();
-} }
+      holder.loseDisk();
+      Files.createDirectories(holder.home());
+      TestNode.copy(dir.resolve("data"), holder.layout().data());
+      shard.start(holder);
+      holder.host().learn(map.build());
+      holder.repair(RepairOptions.NONE);
+      assertThat(holder.keysOf("ann")).isEqualTo(keys(0, 101));
+      assertThat(former.store().whyIrreplaceable()).isNull();
+    }
+  }
 
-@Test void aChildTakesItsRowsFromAParentThatAFormerNodeHasKept() throws Exception {
+  @Test
+  void aChildTakesItsRowsFromAParentThatAFormerNodeHasKept() throws Exception {
     try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING)) {
       TestNode holder = shard.nodes.get(0);
       TestNode former = shard.nodes.get(1);

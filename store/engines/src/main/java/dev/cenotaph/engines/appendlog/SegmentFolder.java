@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.appendlog;
 
-import dev.cenotaph.engines.FlushStamp;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
@@ -9,6 +8,7 @@ import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.BorrowedSegments;
+import dev.cenotaph.engines.FlushStamp;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ReadsInProgress;
 import dev.cenotaph.engines.ScratchCopy;
@@ -295,7 +295,10 @@ final class SegmentFolder implements Closeable {
   private void open(List<Segment.State> states) throws IOException {
     Set<Path> needed =
         new HashSet<>(
-            Set.of(folder.resolve(Manifest.NAME), folder.resolve(BorrowedSegments.FOLDER), folder.resolve(FlushStamp.NAME)));
+            Set.of(
+                folder.resolve(Manifest.NAME),
+                folder.resolve(BorrowedSegments.FOLDER),
+                folder.resolve(FlushStamp.NAME)));
     for (int i = 0; i < states.size(); i++) {
       Segment.State state = states.get(i);
       needed.add(folder.resolve(state.name().records()));

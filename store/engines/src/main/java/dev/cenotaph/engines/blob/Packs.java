@@ -1,7 +1,5 @@
 package dev.cenotaph.engines.blob;
 
-import dev.cenotaph.engines.BorrowedSegments;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.ByteStreams;
@@ -12,6 +10,7 @@ import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.LogSegment;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ScratchCopy;
@@ -33,6 +32,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -71,8 +71,8 @@ final class Packs {
   /** That segment's name as a pack, if it was lent. The log may still add to it. */
   private volatile @Nullable Long borrowed;
 
-/** The same, but it outlasts the loan. */
-private volatile @Nullable Long lastBorrowed;
+  /** The same, but it outlasts the loan. */
+  private volatile @Nullable Long lastBorrowed;
 
   Packs(Path root) throws IOException {
     folder = root.resolve("packs");
@@ -118,7 +118,8 @@ private volatile @Nullable Long lastBorrowed;
       long name = names.nextLong();
       borrowed = segment.linkAs(new LogSegment.Name(file(name))) ? name : null;
       lastBorrowed = borrowed == null ? lastBorrowed : borrowed;
-offered = segment; }
+      offered = segment;
+    }
     Long pack = borrowed;
     ByteBuffer bytes = ByteBuffer.wrap(put.bytes, put.valueAt, put.valueLength);
     return pack == null ? null : new Extent(pack, (int) start, put.valueLength, Checksum.of(bytes));
@@ -137,9 +138,11 @@ offered = segment; }
   }
 
   /** Makes the borrowed segments durable. */
-void sync() throws IOException {
-Long last = lastBorrowed;
-if (last != null) { BorrowedSegments.syncNewest(file(last)); }
+  void sync() throws IOException {
+    Long last = lastBorrowed;
+    if (last != null) {
+      BorrowedSegments.syncNewest(file(last));
+    }
     DurableFiles.sync(folder);
   }
 
@@ -148,16 +151,20 @@ if (last != null) { BorrowedSegments.syncNewest(file(last)); }
     Path to = new Packs(root).folder;
     first.run();
     Long growing = borrowed;
-Set<Long> all = new HashSet<>(sealed().keySet());
-if (growing != null) { all.add(growing); }
-Long last = lastBorrowed;
-for (long pack : all) {
-// One segment has several names if its loan ended and it was borrowed again.
-if (last != null && all.contains(last) && Files.isSameFile(file(pack), file(last))) {
-BulkFiles.copy(file(pack), to.resolve(file(pack).getFileName()));
-} else { Snapshots.share(file(pack), to); }
-}
-DurableFiles.sync(to);
+    Set<Long> all = new HashSet<>(sealed().keySet());
+    if (growing != null) {
+      all.add(growing);
+    }
+    Long last = lastBorrowed;
+    for (long pack : all) {
+      // One segment has several names if its loan ended and it was borrowed again.
+      if (last != null && all.contains(last) && Files.isSameFile(file(pack), file(last))) {
+        BulkFiles.copy(file(pack), to.resolve(file(pack).getFileName()));
+      } else {
+        Snapshots.share(file(pack), to);
+      }
+    }
+    DurableFiles.sync(to);
   }
 
   /** Slowly, and for one thread at a time. A reader that has a pack open can finish. */

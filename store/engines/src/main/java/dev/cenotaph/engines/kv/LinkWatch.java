@@ -4,7 +4,6 @@ import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_COMPACTI
 import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 
 import dev.cenotaph.engines.KeptLinks;
-import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.rocksdb.AbstractEventListener;
@@ -12,6 +11,7 @@ import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TableFileCreationInfo;
 import org.rocksdb.TableFileCreationReason;
+import org.slf4j.LoggerFactory;
 
 /** Looks for {@link KeptLinks} before a merge deletes its inputs, or a flush the last manifest. */
 final class LinkWatch extends AbstractEventListener {

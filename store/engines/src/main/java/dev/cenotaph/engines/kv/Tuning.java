@@ -1,7 +1,7 @@
 package dev.cenotaph.engines.kv;
 
-import java.nio.file.Path;
 import dev.cenotaph.core.DiskBudget;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -64,7 +64,6 @@ final class Tuning implements AutoCloseable {
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
-          
           .setRateLimiter(RocksBudget.LIMITER)
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)
@@ -96,10 +95,11 @@ final class Tuning implements AutoCloseable {
       own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
 
   Tuning(Path folder) {
-database.setListeners(List.of(pace, compactor, own(new FailedWrites()), own(new LinkWatch(folder))));
-}
+    database.setListeners(
+        List.of(pace, compactor, own(new FailedWrites()), own(new LinkWatch(folder))));
+  }
 
-/** The caller closes them. */
+  /** The caller closes them. */
   static ReadOptions reading(boolean oneSubject) {
     return oneSubject
         ? new ReadOptions().setPrefixSameAsStart(true)

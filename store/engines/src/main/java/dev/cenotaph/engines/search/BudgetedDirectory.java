@@ -1,10 +1,10 @@
 package dev.cenotaph.engines.search;
 
-import dev.cenotaph.engines.KeptLinks;
 import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.KeptLinks;
 import dev.cenotaph.engines.WriteBehind;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -67,8 +67,8 @@ final class BudgetedDirectory extends FilterDirectory {
   @Override
   public void deleteFile(String name) throws IOException {
     Path file = folder.resolve(name);
-KeptLinks.keep(file, kept -> TRASH + kept);
-if (Files.isSymbolicLink(file) || fileLength(name) < BulkFiles.FREE_STEP_BYTES / 16) {
+    KeptLinks.keep(file, kept -> TRASH + kept);
+    if (Files.isSymbolicLink(file) || fileLength(name) < BulkFiles.FREE_STEP_BYTES / 16) {
       super.deleteFile(name);
       return;
     }

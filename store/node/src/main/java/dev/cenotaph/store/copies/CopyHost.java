@@ -30,9 +30,11 @@ public interface CopyHost {
   }
 
   /** Where the confirmed writes ended that the shard is known to have gone on without, or 0. */
-default long lostEnd() { return 0; }
+  default long lostEnd() {
+    return 0;
+  }
 
-/** Whether the copy must sweep its data again before it serves. */
+  /** Whether the copy must sweep its data again before it serves. */
   boolean isQuarantined();
 
   /** Whether the node has so many copies that the idle ones should do less. */

@@ -338,12 +338,14 @@ public final class CopyLog implements FeedSource, AutoCloseable {
   }
 
   /** Has a shard's only copy stay out. Several copies go by {@link CopyHost#lostEnd}. */
-public void stayOut(String why) {
-PrimaryLog alone = sole;
-if (alone != null && alone.loss() == null) { alone.stayOut(why); }
-}
+  public void stayOut(String why) {
+    PrimaryLog alone = sole;
+    if (alone != null && alone.loss() == null) {
+      alone.stayOut(why);
+    }
+  }
 
-/** Has this copy take over as soon as another answers, though writes may be missing. */
+  /** Has this copy take over as soon as another answers, though writes may be missing. */
   public void acceptLoss() {
     loop.execute(
         () -> {

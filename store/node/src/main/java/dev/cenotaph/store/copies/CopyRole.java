@@ -272,7 +272,9 @@ final class CopyRole implements Election.Owner {
     scheduleTick(resting ? RESTING_TICK : TICK);
     long stalledNanos = lateNanos > TICK.toNanos() ? lateNanos : 0;
     watch.excuse(stalledNanos);
-if (host.lostEnd() > 0) { resign(); }
+    if (host.lostEnd() > 0) {
+      resign();
+    }
     if (term != null && term.hasEnteredEpoch()) {
       term.tick(stalledNanos, rested || resting);
     } else if (term != null) {
@@ -303,7 +305,9 @@ if (host.lostEnd() > 0) { resign(); }
     if (stopped || standsAside() || isDamaged() || term != null) {
       return;
     }
-    if (handedOverIn == epoch && host.lostEnd() == 0 && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
+    if (handedOverIn == epoch
+        && host.lostEnd() == 0
+        && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
       election.claim();
     } else if (watch.primary() != null) {
       election.rest();

@@ -304,11 +304,15 @@ final class Election {
   /** How a log is known to lack committed writes, or null. See {@link CommitMarks}. */
   private static @Nullable String shortfall(Answer log, Collection<Answer> answers) {
     for (Answer each : answers) {
-long lostEnd = each.stance().getLostEnd();
-if (lostEnd > 0 && log.stance().getLogEnd() - lostEnd < WriteLog.OFFSETS_SKIPPED / 2) {
-return String.format(Locale.ROOT, "%s knows of confirmed writes up to offset %d, and the shard has gone on without the last of them. Its disks were put back", each.from().getNode(), lostEnd);
-}
-Stance led =
+      long lostEnd = each.stance().getLostEnd();
+      if (lostEnd > 0 && log.stance().getLogEnd() - lostEnd < WriteLog.OFFSETS_SKIPPED / 2) {
+        return String.format(
+            Locale.ROOT,
+            "%s knows of confirmed writes up to offset %d, and the shard has gone on without the last of them. Its disks were put back",
+            each.from().getNode(),
+            lostEnd);
+      }
+      Stance led =
           Stance.newBuilder()
               .setLogEpoch(each.stance().getLedEpoch())
               .setLogEnd(each.stance().getLedEnd())

@@ -64,7 +64,8 @@ final class LogKeeper {
         .marks()
         .addTo(Stance.newBuilder())
         .setLogEpoch(log.epochNumber())
-        .setLogEnd(log.durableOffset()).setLostEnd(context.target().host().lostEnd());
+        .setLogEnd(log.durableOffset())
+        .setLostEnd(context.target().host().lostEnd());
   }
 
   /** The stance after every frame of an earlier epoch that is being logged, on the control loop. */

@@ -78,11 +78,15 @@ public final class Backups implements BackupCatalog {
 
   private final InstantSource clock;
   private final SetAsideClock setAsideClock;
-private final LostLogs lostLogs;
+  private final LostLogs lostLogs;
 
-  private enum Use { RESTORE, RESTORE_ONLY_COPY, SET_ASIDE }
+  private enum Use {
+    RESTORE,
+    RESTORE_ONLY_COPY,
+    SET_ASIDE
+  }
 
-/** Changes a copy of a backup's snapshot. */
+  /** Changes a copy of a backup's snapshot. */
   interface Edit {
     void apply(Path copy) throws IOException;
   }
@@ -104,9 +108,9 @@ private final LostLogs lostLogs;
     needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
     requireOwn(draft());
-requireOwn(Folders.trashBeside(draft()));
-Folders.retire(draft());
-lostLogs = new LostLogs(layout.log(), retention, clock, setAsideClock);
+    requireOwn(Folders.trashBeside(draft()));
+    Folders.retire(draft());
+    lostLogs = new LostLogs(layout.log(), retention, clock, setAsideClock);
     List<Backup> found = new ArrayList<>();
     for (Path folder : MoreFiles.listFiles(root).stream().sorted().toList()) {
       String name = folder.getFileName().toString();
@@ -126,21 +130,31 @@ lostLogs = new LostLogs(layout.log(), retention, clock, setAsideClock);
   }
 
   /** The folder of the backups may be shared, and these are common names. */
-private static void requireOwn(Path unfinished) throws IOException {
-if (Files.exists(unfinished) && !(Files.isDirectory(unfinished) && new FolderDisk(unfinished).list().stream().allMatch(OwnNames.BACKUP::has))) {
-throw new IOException(unfinished + " has files that this node did not write, and the node needs that name. Move it away");
-} }
+  private static void requireOwn(Path unfinished) throws IOException {
+    if (Files.exists(unfinished)
+        && !(Files.isDirectory(unfinished)
+            && new FolderDisk(unfinished).list().stream().allMatch(OwnNames.BACKUP::has))) {
+      throw new IOException(
+          unfinished
+              + " has files that this node did not write, and the node needs that name. Move it away");
+    }
+  }
 
-/** The logs that are kept beside the backups that are set aside. */
-public LostLogs lostLogs() { return lostLogs; }
+  /** The logs that are kept beside the backups that are set aside. */
+  public LostLogs lostLogs() {
+    return lostLogs;
+  }
 
-/** The folders with rows that may exist nowhere else. */
-public List<Path> keptAside() {
-List<Backup> restorable = restorable();
-return Stream.concat(all().stream().filter(each -> !restorable.contains(each)).map(Backup::folder), lostLogs.folders().stream()).toList();
-}
+  /** The folders with rows that may exist nowhere else. */
+  public List<Path> keptAside() {
+    List<Backup> restorable = restorable();
+    return Stream.concat(
+            all().stream().filter(each -> !restorable.contains(each)).map(Backup::folder),
+            lostLogs.folders().stream())
+        .toList();
+  }
 
-private SetAsideMark markIn(Path folder) {
+  private SetAsideMark markIn(Path folder) {
     return new SetAsideMark(folder, clock);
   }
 
@@ -149,8 +163,10 @@ private SetAsideMark markIn(Path folder) {
       notedRunningAtNanos = System.nanoTime();
       for (Backup backup : all()) {
         if (!restorable().contains(backup)) {
-          markIn(backup.folder()).noteRunning(); } }
-lostLogs.noteRunning();
+          markIn(backup.folder()).noteRunning();
+        }
+      }
+      lostLogs.noteRunning();
     }
   }
 
@@ -246,7 +262,7 @@ lostLogs.noteRunning();
         .forEach(entry -> byId.putIfAbsent(entry.id(), entry));
     Optional.ofNullable(drafted).ifPresent(entry -> byId.putIfAbsent(entry.id(), entry));
     lostLogs.entries().forEach(entry -> byId.put(entry.id(), entry));
-return List.copyOf(byId.values());
+    return List.copyOf(byId.values());
   }
 
   /** Whether the schedule calls for another. The first is timed from the copy's first start. */
@@ -269,10 +285,16 @@ return List.copyOf(byId.values());
    *
    * @param applied how far the log had been applied before this call
    */
-  public Backup take(JournaledEngine engine, LogMarker applied) throws IOException { return take(engine, applied, Use.RESTORE); }
+  public Backup take(JournaledEngine engine, LogMarker applied) throws IOException {
+    return take(engine, applied, Use.RESTORE);
+  }
 
-/** The same for a shard's only copy. It shares no file with the data, so one bad block spares it. */
-Backup takeApart(JournaledEngine engine, LogMarker applied) throws IOException { return take(engine, applied, Use.RESTORE_ONLY_COPY); }
+  /**
+   * The same for a shard's only copy. It shares no file with the data, so one bad block spares it.
+   */
+  Backup takeApart(JournaledEngine engine, LogMarker applied) throws IOException {
+    return take(engine, applied, Use.RESTORE_ONLY_COPY);
+  }
 
   /** Takes a backup that is set aside from the start, so that it displaces no other. */
   public Backup takeAside(JournaledEngine engine, LogMarker applied) throws IOException {
@@ -345,7 +367,9 @@ Backup takeApart(JournaledEngine engine, LogMarker applied) throws IOException {
     try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
-if (use == Use.RESTORE_ONLY_COPY) { Folders.unshare(draft()); }
+      if (use == Use.RESTORE_ONLY_COPY) {
+        Folders.unshare(draft());
+      }
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
       FolderOwner.label(draft(), layout);
@@ -432,7 +456,8 @@ if (use == Use.RESTORE_ONLY_COPY) { Folders.unshare(draft()); }
    */
   public void prune() throws IOException {
     lostLogs.prune();
-noteRunning(); long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
+    noteRunning();
+    long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
     Folders.Deleter inTime = folder -> BulkFiles.deleteFolder(folder, blobs, untilNanos);
     for (Backup backup : due()) {
       boolean replaced = !leavesWhole(backup);

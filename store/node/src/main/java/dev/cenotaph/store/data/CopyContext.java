@@ -1,6 +1,5 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.HeldModulus;
@@ -10,6 +9,7 @@ import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -103,11 +103,12 @@ public record CopyContext(
   }
 
   /** Whether nothing but the copy's own log and backups could mend its rows. */
-boolean isOnlyCopy() {
-return identity.store().primary() == null && peers.copiesOf(identity.shard()).size() < StoreSpec.REPLICATED;
-}
+  boolean isOnlyCopy() {
+    return identity.store().primary() == null
+        && peers.copiesOf(identity.shard()).size() < StoreSpec.REPLICATED;
+  }
 
-/** A new connection to another node, which the caller shuts down. */
+  /** A new connection to another node, which the caller shuts down. */
   public ManagedChannel dial(String node) {
     NodeSpec found =
         peers
@@ -142,7 +143,10 @@ return identity.store().primary() == null && peers.copiesOf(identity.shard()).si
     if (found != null && (mendable || !backups.restorable().stream().allMatch(Backup::isDamaged))) {
       throw new RowDamage.Refusal(found);
     }
-    Backup taken = isOnlyCopy() ? backups.takeApart(engine, applied.get()) : backups.take(engine, applied.get());
+    Backup taken =
+        isOnlyCopy()
+            ? backups.takeApart(engine, applied.get())
+            : backups.take(engine, applied.get());
     if (found != null) {
       taken.markDamaged();
     }

@@ -1,16 +1,17 @@
 package dev.cenotaph.store.data;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import java.nio.file.StandardCopyOption;
-import dev.cenotaph.engines.Room;
+
 import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.List;
 
@@ -67,19 +68,21 @@ public final class Folders {
   }
 
   /** Durably gives each file that has another name bytes of its own. */
-static void unshare(Path folder) throws IOException {
-var room = new Room(folder.toFile()::getUsableSpace);
-List<Path> paths = FileTrees.walk(folder);
-for (Path file : paths) {
-if (Files.isRegularFile(file, NOFOLLOW_LINKS) && (int) Files.getAttribute(file, "unix:nlink") > 1) {
-Path copy = file.resolveSibling(file.getFileName() + ".new");
-room.use(Files.size(file), "take a backup", () -> BulkFiles.copy(file, copy));
-Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
-} }
-sync(paths.stream().filter(Files::isDirectory).toList());
-}
+  static void unshare(Path folder) throws IOException {
+    var room = new Room(folder.toFile()::getUsableSpace);
+    List<Path> paths = FileTrees.walk(folder);
+    for (Path file : paths) {
+      if (Files.isRegularFile(file, NOFOLLOW_LINKS)
+          && (int) Files.getAttribute(file, "unix:nlink") > 1) {
+        Path copy = file.resolveSibling(file.getFileName() + ".new");
+        room.use(Files.size(file), "take a backup", () -> BulkFiles.copy(file, copy));
+        Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    sync(paths.stream().filter(Files::isDirectory).toList());
+  }
 
-static void sync(Path folder) throws IOException {
+  static void sync(Path folder) throws IOException {
     sync(FileTrees.walk(folder));
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.data;
 
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.FolderDisk;
@@ -12,6 +11,7 @@ import dev.cenotaph.store.log.ValueFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -126,11 +126,14 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   }
 
   /** The folders that hold the copy's rows, with the names that it writes in each. */
-List<Map.Entry<Path, OwnNames>> folders() {
-return List.of(Map.entry(data, OwnNames.DATA), Map.entry(backups, OwnNames.BACKUPS), Map.entry(log, OwnNames.LOG));
-}
+  List<Map.Entry<Path, OwnNames>> folders() {
+    return List.of(
+        Map.entry(data, OwnNames.DATA),
+        Map.entry(backups, OwnNames.BACKUPS),
+        Map.entry(log, OwnNames.LOG));
+  }
 
-/** A primary's write log. */
+  /** A primary's write log. */
   public Path writes() {
     return log.resolve("writes");
   }

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.data;
 
-import java.util.Map;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.FolderDisk;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Refuses symbolic links inside a node's folders. To delete or replace one would leave its rows on
@@ -19,11 +19,14 @@ import java.util.List;
 public final class Links {
   private Links() {}
 
-  /** Throws if a copy's folders hold a link. The folders that are configured may be links, but not into what the node deletes. */
+  /**
+   * Throws if a copy's folders hold a link. The folders that are configured may be links, but not
+   * into what the node deletes.
+   */
   public static void refuseIn(Layout copy, Layout node) throws IOException {
     List<Path> configured = List.of(node.data(), node.log(), node.backups(), node.auditSpool());
     refuseNesting(node, configured);
-for (Path folder : List.of(copy.data(), copy.log(), copy.backups())) {
+    for (Path folder : List.of(copy.data(), copy.log(), copy.backups())) {
       if (!configured.contains(folder)) {
         refuse(folder, List.of());
       } else if (Files.isDirectory(folder)) {
@@ -35,18 +38,24 @@ for (Path folder : List.of(copy.data(), copy.log(), copy.backups())) {
   }
 
   /** The real paths count, since a link can put one folder inside another. */
-private static void refuseNesting(Layout node, List<Path> configured) throws IOException {
-for (Map.Entry<Path, OwnNames> outer : node.folders()) {
-for (Path inner : configured) {
-if (Files.exists(outer.getKey()) && Files.exists(inner)) {
-Path root = outer.getKey().toRealPath();
-Path real = inner.toRealPath();
-String name = real.startsWith(root) ? root.relativize(real).getName(0).toString() : "";
-if (outer.getValue().has(name) || name.startsWith(Layout.SUBFOLDER)) {
-throw new IOException("%s lies inside %s, which the node replaces and deletes. Stop the node, and move it out of there".formatted(inner, root.resolve(name)));
-} } } } }
+  private static void refuseNesting(Layout node, List<Path> configured) throws IOException {
+    for (Map.Entry<Path, OwnNames> outer : node.folders()) {
+      for (Path inner : configured) {
+        if (Files.exists(outer.getKey()) && Files.exists(inner)) {
+          Path root = outer.getKey().toRealPath();
+          Path real = inner.toRealPath();
+          String name = real.startsWith(root) ? root.relativize(real).getName(0).toString() : "";
+          if (outer.getValue().has(name) || name.startsWith(Layout.SUBFOLDER)) {
+            throw new IOException(
+                "%s lies inside %s, which the node replaces and deletes. Stop the node, and move it out of there"
+                    .formatted(inner, root.resolve(name)));
+          }
+        }
+      }
+    }
+  }
 
-/** Throws if the path is a link or holds one. */
+  /** Throws if the path is a link or holds one. */
   static void refuse(Path path) throws IOException {
     refuse(path, List.of());
   }

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The remains of logs that a copy has gone on without. They may hold the last copy of confirmed
- * writes, in frames that no purge can read. So each is kept and listed as a backup that is set aside
- * is, until it expires or an operator takes it away. One thread changes them; any may look.
+ * writes, in frames that no purge can read. So each is kept and listed as a backup that is set
+ * aside is, until it expires or an operator takes it away. One thread changes them; any may look.
  */
 public final class LostLogs {
   private static final String PREFIX = "lost-";
@@ -102,7 +102,8 @@ public final class LostLogs {
 
   void prune() throws IOException {
     for (Map.Entry<Path, BackupCatalog.Entry> each : kept.entrySet()) {
-      if (Files.notExists(each.getKey()) || setAsideClock.hasPassed(each.getValue().expiresAtMs())) {
+      if (Files.notExists(each.getKey())
+          || setAsideClock.hasPassed(each.getValue().expiresAtMs())) {
         LoggerFactory.getLogger(LostLogs.class).info("{} is given up", each.getKey());
         delete(each.getKey());
       }

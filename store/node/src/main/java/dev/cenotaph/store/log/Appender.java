@@ -155,8 +155,8 @@ final class Appender implements AutoCloseable {
   synchronized void cutBack(long end) throws IOException {
     synchronized (preparing) {
       closeFiles();
-shared.forget();
-SegmentIndex.Tail tail = segments.cutBack(end);
+      shared.forget();
+      SegmentIndex.Tail tail = segments.cutBack(end);
       file = segments.open(tail.sequence());
       continueFrom(tail);
     }
@@ -191,9 +191,12 @@ SegmentIndex.Tail tail = segments.cutBack(end);
   }
 
   /** Returns once no replay of the journal can write to a segment that has been left. */
-void release(long segment) { shared.forget(segment); }
+  void release(long segment) {
+    shared.forget(segment);
+  }
 
-/** Durably removes what is left of the segments that were dropped or replaced before this call.
+  /**
+   * Durably removes what is left of the segments that were dropped or replaced before this call.
    */
   void clearUnusedSpace(Throttle throttle) {
     for (String name : segments.retiredOnDisk()) {

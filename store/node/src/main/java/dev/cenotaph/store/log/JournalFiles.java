@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * entry: shard:4 log id:8 sequence:8 position:8 length:4 bytes
  * </pre>
  *
- * <p>An entry repeats a write of frames to a segment. One at position -1 <em>releases</em> the segment, which
- * has been synced, and cancels its earlier entries.
+ * <p>An entry repeats a write of frames to a segment. One at position -1 <em>releases</em> the
+ * segment, which has been synced, and cancels its earlier entries.
  */
 public final class JournalFiles {
   private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
@@ -127,12 +127,13 @@ public final class JournalFiles {
       var segment = new Segment(record.getInt(), record.getLong(), record.getLong());
       long position = record.getLong();
       int length = record.getInt();
-ByteBuffer bytes = record.slice(record.position(), length);
+      ByteBuffer bytes = record.slice(record.position(), length);
       if (position == RELEASED) {
         writes.removeAll(segment);
       } else if (SegmentFile.beginsWithFrame(bytes)) {
-// Release 0.6.0 also copied zeros, which later frames have replaced.
-writes.put(segment, new Write(position, bytes)); }
+        // Release 0.6.0 also copied zeros, which later frames have replaced.
+        writes.put(segment, new Write(position, bytes));
+      }
       record.position(record.position() + length);
     }
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.store.log;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import dev.cenotaph.core.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ final class JournaledSegment implements Disk.File {
   private @Nullable List<byte[]> gathering;
   private long bytesSinceAside;
 
-private volatile long copiedThrough;
+  private volatile long copiedThrough;
 
   private volatile boolean journaled;
   private volatile @Nullable UncheckedIOException failure;
@@ -38,25 +39,28 @@ private volatile long copiedThrough;
     this.name = name;
   }
 
-  JournalFiles.Segment name() { return name; }
+  JournalFiles.Segment name() {
+    return name;
+  }
 
   @Override
   public void write(ByteBuffer bytes, long offset) {
     throwIfFailed();
     requireBeyondCopies(offset);
-bytesSinceAside += bytes.remaining();
-if (gathering != null && SegmentFile.beginsWithFrame(bytes)) {
-copiedThrough = offset + bytes.remaining();
+    bytesSinceAside += bytes.remaining();
+    if (gathering != null && SegmentFile.beginsWithFrame(bytes)) {
+      copiedThrough = offset + bytes.remaining();
       gathering.add(JournalFiles.written(name, offset, bytes.duplicate()));
     }
     file.write(bytes, offset);
   }
 
   private void requireBeyondCopies(long position) {
-checkState(position >= copiedThrough, "A replay of the journal would undo this change of %s", name);
-}
+    checkState(
+        position >= copiedThrough, "A replay of the journal would undo this change of %s", name);
+  }
 
-/** Many logs share the writer's thread then, so none may hold it for a sync. */
+  /** Many logs share the writer's thread then, so none may hold it for a sync. */
   @Override
   public boolean prefersSyncsAside() {
     return journal.isCrowded();
@@ -146,6 +150,6 @@ checkState(position >= copiedThrough, "A replay of the journal would undo this c
   @Override
   public void truncate(long size) {
     requireBeyondCopies(size);
-file.truncate(size);
+    file.truncate(size);
   }
 }

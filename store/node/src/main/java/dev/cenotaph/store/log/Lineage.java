@@ -104,14 +104,16 @@ public record Lineage(int format, List<Span> spans) {
   }
 
   /**
- * Whether it has accepted the loss of a log that ends at this marker. Any other records that it
- * lacks were never confirmed.
- */
-public boolean wasRepairedWithout(LogMarker end) {
-return !includesRecordsOf(end) && newest().after() - end.offset() > WriteLog.OFFSETS_SKIPPED / 2;
-}
+   * Whether it has accepted the loss of a log that ends at this marker. Any other records that it
+   * lacks were never confirmed.
+   */
+  public boolean wasRepairedWithout(LogMarker end) {
+    return !includesRecordsOf(end)
+        && newest().after() - end.offset() > WriteLog.OFFSETS_SKIPPED / 2;
+  }
 
-/** Whether a later epoch began short of this committed mark, with no repair since. Only disks that
+  /**
+   * Whether a later epoch began short of this committed mark, with no repair since. Only disks that
    * were put back can cause that. A lineage that is merely behind the mark does not.
    */
   public boolean dropped(LogMark committed) {

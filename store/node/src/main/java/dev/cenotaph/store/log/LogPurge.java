@@ -115,7 +115,7 @@ final class LogPurge {
       copy.sync();
     }
     appender.release(sequence);
-segments.replaceByDraft(sequence, cuts);
+    segments.replaceByDraft(sequence, cuts);
   }
 
   /** Visits the frames between two offsets. Returns false if told to stop. */

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.log;
 
-import java.util.function.Predicate;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.RecordFile;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -87,11 +87,13 @@ public final class NodeJournal implements AutoCloseable {
 
       @Override
       public void forget() {
-        NodeJournal.this.forget(name -> name.shard() == shard); }
+        NodeJournal.this.forget(name -> name.shard() == shard);
+      }
 
-@Override
-public void forget(long sequence) {
-NodeJournal.this.forget(name -> name.shard() == shard && name.sequence() == sequence); }
+      @Override
+      public void forget(long sequence) {
+        NodeJournal.this.forget(name -> name.shard() == shard && name.sequence() == sequence);
+      }
 
       @Override
       public void leave() {

@@ -336,13 +336,15 @@ final class SegmentFile implements AutoCloseable, Framing {
   }
 
   /** Whether a write is of frames, and not of zeros or a sync mark, which later frames replace. */
-static boolean beginsWithFrame(ByteBuffer write) {
-  if (write.remaining() < FRAME_HEADER_BYTES) { return false; }
-  Header header = parseHeader(write.slice(), 0);
-  return header.last() > header.after();
-}
+  static boolean beginsWithFrame(ByteBuffer write) {
+    if (write.remaining() < FRAME_HEADER_BYTES) {
+      return false;
+    }
+    Header header = parseHeader(write.slice(), 0);
+    return header.last() > header.after();
+  }
 
-/** Lengthens the file with zeros, unless its syncs go to the node's journal and gain nothing. */
+  /** Lengthens the file with zeros, unless its syncs go to the node's journal and gain nothing. */
   void addZeros(long bytes) {
     if (bytes > 0 && !file.prefersSyncsAside()) {
       file.write(ByteBuffer.allocate(Math.toIntExact(bytes)), size());

@@ -20,11 +20,11 @@ public interface SharedSyncs {
   /** Returns once no byte that the log has had synced so far is left in the journal. */
   default void forget() {}
 
-/**
- * The same for one segment, before its file is replaced. The record that releases a segment is not
- * enough, since damage to it would have the old frames written into the new file.
- */
-default void forget(long sequence) {}
+  /**
+   * The same for one segment, before its file is replaced. The record that releases a segment is
+   * not enough, since damage to it would have the old frames written into the new file.
+   */
+  default void forget(long sequence) {}
 
   /** The log has closed its files, which may now be replaced or deleted. */
   default void leave() {}

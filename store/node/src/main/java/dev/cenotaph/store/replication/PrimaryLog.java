@@ -173,7 +173,7 @@ public final class PrimaryLog implements FeedSource, AutoCloseable {
   }
 
   /** Ends its service until an operator has acted. */
-public void stayOut(String why) {
+  public void stayOut(String why) {
     loss =
         "Acknowledged writes may be lost: "
             + why

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.split;
 
-import java.util.stream.Stream;
 import static dev.cenotaph.protocol.v1.SplitPhase.CUTTING;
 import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
 import static dev.cenotaph.protocol.v1.SplitPhase.PREPARING;
@@ -35,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -251,14 +251,25 @@ public final class CopySplit implements AutoCloseable {
     if (backups.restorable().stream().filter(old).anyMatch(not(displaced::contains))) {
       now.store().backup();
     }
-    List<Path> aside = Stream.concat(
-backups.all().stream().filter(old).filter(not(backups.restorable()::contains)).map(Backup::folder),
-now.portion().split() == NOT_SPLITTING ? Stream.empty() : backups.lostLogs().folders().stream()).toList();
-for (Path folder : aside) {
-if (namedAside.add(folder)) {
-LOG.warn("The split waits until {} expires, which is set aside. To go on sooner, stop the node and move it away", folder);
-} }
-    return aside.isEmpty() && backups.all().stream().noneMatch(old)
+    List<Path> aside =
+        Stream.concat(
+                backups.all().stream()
+                    .filter(old)
+                    .filter(not(backups.restorable()::contains))
+                    .map(Backup::folder),
+                now.portion().split() == NOT_SPLITTING
+                    ? Stream.empty()
+                    : backups.lostLogs().folders().stream())
+            .toList();
+    for (Path folder : aside) {
+      if (namedAside.add(folder)) {
+        LOG.warn(
+            "The split waits until {} expires, which is set aside. To go on sooner, stop the node and move it away",
+            folder);
+      }
+    }
+    return aside.isEmpty()
+        && backups.all().stream().noneMatch(old)
         && !backups.isDeleting()
         && !context.data().isBeingReplaced();
   }

@@ -11,7 +11,6 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.protocol.v1.LogMark;
-import dev.cenotaph.store.replication.LogRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,11 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,8 +113,6 @@ final class ConfirmedMark implements Closeable {
       failing = true;
     }
   }
-
-  
 
   @Override
   public synchronized void close() {

@@ -1,7 +1,5 @@
 package dev.cenotaph.store.writable;
 
-import com.google.common.io.MoreFiles;
-import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -45,7 +43,7 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
     }
     context.staging().purge(tombstones, throttle);
     log.purge(through, tombstones, throttle);
-    
+
     mark().write(swept);
   }
 
@@ -60,11 +58,12 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
       }
     }
     context.backups().setAside(backup -> !primary.includesRecordsOf(backup.marker()));
-LogMarker logged = LogRemains.reach(context).reaches();
-if (logged.offset() > own.offset() && primary.wasRepairedWithout(logged)) {
-Path aside = context.backups().lostLogs().take(context.layout().writes());
-LoggerFactory.getLogger(CopyFiles.class).warn("This copy's log held writes that its primary does not. It is kept in {}", aside);
-}
+    LogMarker logged = LogRemains.reach(context).reaches();
+    if (logged.offset() > own.offset() && primary.wasRepairedWithout(logged)) {
+      Path aside = context.backups().lostLogs().take(context.layout().writes());
+      LoggerFactory.getLogger(CopyFiles.class)
+          .warn("This copy's log held writes that its primary does not. It is kept in {}", aside);
+    }
   }
 
   static void dropLogAndBackups(CopyContext context) throws IOException {
@@ -79,7 +78,7 @@ LoggerFactory.getLogger(CopyFiles.class).warn("This copy's log held writes that 
   static void wipe(CopyContext context, Lineage primary) throws IOException {
     setAsideGivenUp(context, primary);
     dropLogAndBackups(context);
-    
+
     context.backups().finishPruning();
     context.data().prepare();
     context.data().swapIn();
@@ -89,8 +88,6 @@ LoggerFactory.getLogger(CopyFiles.class).warn("This copy's log held writes that 
       DiskId.renewed(context.layout());
     }
   }
-
-  
 
   @Override
   public Positions purgedOf(Positions inData) throws IOException {

@@ -1,10 +1,10 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.core.Io;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Streams;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
@@ -31,7 +31,6 @@ import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
-import dev.cenotaph.store.replication.LogRegistry;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.Replayer;
@@ -78,7 +77,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final Succession succession;
   private final KnownReplicas replicas;
   private final ConfirmedMark confirmed;
-  
+
   private final HeardAnswers answers;
   private final LostWrites losses;
   private volatile boolean obsolete;
@@ -123,9 +122,13 @@ final class CopyIncarnation implements CopyHost, Closeable {
             store.fencing().shard(),
             context.identity(),
             () -> records == null ? 0 : records.epochNumber());
-    var registry = new WitnessedLog(store.fencing(), confirmed.get(), () -> records == null ? Lineage.NONE : records.lineage());
-losses.recall(atStart);
-log.start(new CopyLog.Links(store, registry, shard, link, this));
+    var registry =
+        new WitnessedLog(
+            store.fencing(),
+            confirmed.get(),
+            () -> records == null ? Lineage.NONE : records.lineage());
+    losses.recall(atStart);
+    log.start(new CopyLog.Links(store, registry, shard, link, this));
   }
 
   /** A start commits the log again from its data on, so only an alert lets the mark go back. */
@@ -206,18 +209,30 @@ log.start(new CopyLog.Links(store, registry, shard, link, this));
   }
 
   /** Raises an alert if the log has gone on without writes that an app says were confirmed. */
-void recall(LogMark told) {
-if (records != null) { losses.compareWithWriter(records.lineage(), told); } }
+  void recall(LogMark told) {
+    if (records != null) {
+      losses.compareWithWriter(records.lineage(), told);
+    }
+  }
 
-/** Stops the shard if the log has gone on without writes that another copy knows were confirmed. */
-void learn(LogMark lost, String from) {
-if (records != null) { losses.compare(records.lineage(), lost, from); } }
+  /**
+   * Stops the shard if the log has gone on without writes that another copy knows were confirmed.
+   */
+  void learn(LogMark lost, String from) {
+    if (records != null) {
+      losses.compare(records.lineage(), lost, from);
+    }
+  }
 
-/** The copy that knows of a loss need not be the one that leads. It blocks. */
-void tellOfLoss() { losses.lost().ifPresent(new OtherCopies(context)::tellOfLoss); }
+  /** The copy that knows of a loss need not be the one that leads. It blocks. */
+  void tellOfLoss() {
+    losses.lost().ifPresent(new OtherCopies(context)::tellOfLoss);
+  }
 
-@Override
-public long lostEnd() { return losses.lost().map(LogMark::getOffset).orElse(0L); }
+  @Override
+  public long lostEnd() {
+    return losses.lost().map(LogMark::getOffset).orElse(0L);
+  }
 
   @Override
   public void heard(ShardState state) {
@@ -382,14 +397,23 @@ public long lostEnd() { return losses.lost().map(LogMark::getOffset).orElse(0L);
         .toList();
   }
 
-  /** Whether a copy that serves with this lineage has gone on without confirmed writes of this one's. */
-boolean isGivenUpBy(Lineage other) {
-LogMarker end = holding().reaches();
-return other.wasRepairedWithout(end) || (!other.includesRecordsOf(end) && !other.includesRecordsOf(store.applied()));
-}
+  /**
+   * Whether a copy that serves with this lineage has gone on without confirmed writes of this
+   * one's.
+   */
+  boolean isGivenUpBy(Lineage other) {
+    LogMarker end = holding().reaches();
+    return other.wasRepairedWithout(end)
+        || (!other.includesRecordsOf(end) && !other.includesRecordsOf(store.applied()));
+  }
 
-/** Where the log's last sound frame ends, even if the log does not continue the data. It reads files. */
-Holding remains() { return Io.call(() -> LogRemains.reach(context)); }
+  /**
+   * Where the log's last sound frame ends, even if the log does not continue the data. It reads
+   * files.
+   */
+  Holding remains() {
+    return Io.call(() -> LogRemains.reach(context));
+  }
 
   /** The same, after reading the log to find any damage. */
   Holding soundHolding() throws IOException {
@@ -446,7 +470,11 @@ Holding remains() { return Io.call(() -> LogRemains.reach(context)); }
     checkState(
         recorded.isDone(),
         "The node has yet to hear from the authority what it has lost; try again");
-    return Streams.concat(recorded.join().stream(), Stream.of(confirmed.get()), losses.lost().stream(), store.fencing().membersMarks().stream())
+    return Streams.concat(
+            recorded.join().stream(),
+            Stream.of(confirmed.get()),
+            losses.lost().stream(),
+            store.fencing().membersMarks().stream())
         .mapToLong(Marks::reach)
         .max()
         .orElse(0);

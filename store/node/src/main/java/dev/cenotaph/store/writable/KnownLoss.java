@@ -3,8 +3,8 @@ package dev.cenotaph.store.writable;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.protocol.Formats;
-import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.log.JsonFiles;
 import java.nio.file.Path;
 import java.util.Optional;
 

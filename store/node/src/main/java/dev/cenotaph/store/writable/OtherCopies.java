@@ -1,9 +1,9 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
@@ -115,12 +115,14 @@ public record OtherCopies(CopyContext context, int shard) {
     context.peers().node(primary).ifPresent(node -> ask(context.config(), question, node));
   }
 
-  /** Tells the copies that can be reached of confirmed writes that the shard has gone on without. */
-void tellOfLoss(LogMark lost) {
-askEach(names().stream(), Position.newBuilder().setLost(lost), new ArrayList<>());
-}
+  /**
+   * Tells the copies that can be reached of confirmed writes that the shard has gone on without.
+   */
+  void tellOfLoss(LogMark lost) {
+    askEach(names().stream(), Position.newBuilder().setLost(lost), new ArrayList<>());
+  }
 
-/** The furthest of a copy's log, data and backups, unless it does not answer. */
+  /** The furthest of a copy's log, data and backups, unless it does not answer. */
   Optional<Holding> ask(String node) {
     return context.peers().node(node).flatMap(found -> ask(context.config(), shard, found));
   }

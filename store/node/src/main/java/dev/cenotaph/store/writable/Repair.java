@@ -1,14 +1,8 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.store.data.Folders;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Comparator;
-import dev.cenotaph.store.data.LostLogs;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.cenotaph.core.DurableFiles;
+import com.google.common.base.Suppliers;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -20,6 +14,8 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.data.Folders;
+import dev.cenotaph.store.data.LostLogs;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
@@ -29,9 +25,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +42,6 @@ import org.slf4j.LoggerFactory;
  * thread.
  */
 final class Repair {
-  
 
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
@@ -113,33 +111,50 @@ final class Repair {
     }
     boolean wantsLog = options.from() == null || own.node().equals(options.from());
     remains = wantsLog ? addLogs(primary, options.from() == null) : null;
-}
+  }
 
-/** Adds this copy's log, and then those of the copies that cannot take the shard over. */
-private @Nullable LogRemains addLogs(CopyIncarnation primary, boolean ofOthers) throws IOException {
-List<Holding> further = salvageable.stream()
-  .filter(other -> ofOthers)
-  .flatMap(other -> new OtherCopies(context).askAboutLog(other.node()).stream())
-  .filter(log -> log.lastRecord() > best.lastRecord())
-  .sorted(Comparator.comparingLong(Holding::lastRecord))
-  .toList();
-// A copy whose log continues its data applies that as it closes, as far as any damage.
-if (best.equals(own) && further.isEmpty() && primary.hasReadableLog() && primary.log().loss() == null && !ownLog.goesFurtherThan(own)) {
-  return null;
-}
-LogMarker base = best.equals(own) ? primary.store().applied() : data.incomingMarker();
-Supplier<Path> ready = Suppliers.memoize(() -> {
-  if (best.equals(own)) { Io.run(() -> primary.store().snapshot(data.prepare(), base)); }
-  return data.incoming();
-});
-var sum = new LogRemains(List.of(), lineageOfBest(), base).plus(context.layout().writeLog(), ready::get, context, fences);
-for (Holding other : further) {
-  Path scratch = ready.get().resolve("other-log");
-  sum = sum.plus(Salvage.fetchLog(context, other.node(), scratch, fences), ready::get, context, fences);
-  Folders.delete(scratch);
-}
-return sum.added().isEmpty() ? null : sum;
-}
+  /** Adds this copy's log, and then those of the copies that cannot take the shard over. */
+  private @Nullable LogRemains addLogs(CopyIncarnation primary, boolean ofOthers)
+      throws IOException {
+    List<Holding> further =
+        salvageable.stream()
+            .filter(other -> ofOthers)
+            .flatMap(other -> new OtherCopies(context).askAboutLog(other.node()).stream())
+            .filter(log -> log.lastRecord() > best.lastRecord())
+            .sorted(Comparator.comparingLong(Holding::lastRecord))
+            .toList();
+    // A copy whose log continues its data applies that as it closes, as far as any damage.
+    if (best.equals(own)
+        && further.isEmpty()
+        && primary.hasReadableLog()
+        && primary.log().loss() == null
+        && !ownLog.goesFurtherThan(own)) {
+      return null;
+    }
+    LogMarker base = best.equals(own) ? primary.store().applied() : data.incomingMarker();
+    Supplier<Path> ready =
+        Suppliers.memoize(
+            () -> {
+              if (best.equals(own)) {
+                Io.run(() -> primary.store().snapshot(data.prepare(), base));
+              }
+              return data.incoming();
+            });
+    var sum =
+        new LogRemains(List.of(), lineageOfBest(), base)
+            .plus(context.layout().writeLog(), ready::get, context, fences);
+    for (Holding other : further) {
+      Path scratch = ready.get().resolve("other-log");
+      sum =
+          sum.plus(
+              Salvage.fetchLog(context, other.node(), scratch, fences),
+              ready::get,
+              context,
+              fences);
+      Folders.delete(scratch);
+    }
+    return sum.added().isEmpty() ? null : sum;
+  }
 
   /** Adds the replicas' copies to the sources. */
   private void hearReplicas(List<String> replicas, Survivors survivors, List<String> excused) {
@@ -279,8 +294,8 @@ return sum.added().isEmpty() ? null : sum;
   RepairReport carryOut(long highestRecorded) throws IOException {
     Path writes = context.layout().writes();
     Lineage lineage = remains == null ? lineageOfBest() : remains.lineage();
-LostLogs lostLogs = context.backups().lostLogs();
-Path lostLog = Files.exists(writes) ? lostLogs.take(writes) : null;
+    LostLogs lostLogs = context.backups().lostLogs();
+    Path lostLog = Files.exists(writes) ? lostLogs.take(writes) : null;
     String setAside = null;
     if (!best.equals(own)) {
       if (isGivenUp(own.reaches(), lineage) || (bestIsDamaged && own.reaches().offset() > 0)) {
@@ -319,11 +334,14 @@ Path lostLog = Files.exists(writes) ? lostLogs.take(writes) : null;
     WriteLog.create(context.layout().writeLog(), start, lineage.through(kept), random);
 
     if (lostLog != null && LogRemains.isSpent(lostLog, lineage.through(kept), remains)) {
-lostLogs.delete(lostLog); } else if (lostLog != null) {
-LOG.warn("The old log may hold writes that could not be added. It is set aside in {}", lostLog);
-setAside = Objects.requireNonNullElse(setAside, lostLog.toString());
-}
-var report = new RepairReport(
+      lostLogs.delete(lostLog);
+    } else if (lostLog != null) {
+      LOG.warn(
+          "The old log may hold writes that could not be added. It is set aside in {}", lostLog);
+      setAside = Objects.requireNonNullElse(setAside, lostLog.toString());
+    }
+    var report =
+        new RepairReport(
             best.describe(),
             allKnown().filter(source -> !source.equals(best)).map(Holding::describe).toList(),
             absent,

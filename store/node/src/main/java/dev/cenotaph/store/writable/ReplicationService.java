@@ -190,8 +190,10 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     if (ownStore && shard.getNeedsRecord()) {
       copy.logBlank();
     }
-    if (ownStore && shard.hasLost()) { copy.current().learn(shard.getLost(), Callers.require(Role.NODE).name()); }
-boolean proves = ownStore && shard.getBackedUp();
+    if (ownStore && shard.hasLost()) {
+      copy.current().learn(shard.getLost(), Callers.require(Role.NODE).name());
+    }
+    boolean proves = ownStore && shard.getBackedUp();
     (proves ? copy.current().prove(shard.getOffset()) : furthest(copy, shard))
         .whenComplete(
             (best, failure) -> {

@@ -1,12 +1,10 @@
 package dev.cenotaph.store.writable;
 
-import io.grpc.StatusRuntimeException;
-import dev.cenotaph.store.log.LogFolder;
-import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.FolderTransfer.Pieces;
@@ -14,12 +12,14 @@ import dev.cenotaph.store.data.Folders;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.RollForward;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,8 +40,11 @@ final class Salvage {
   static void send(WritableCopy copy, Position wanted, Consumer<BackupPiece> out)
       throws IOException {
     CopyContext context = copy.context();
-    if (wanted.getOfLog()) { sendLog(context, out); return; }
-CopyIncarnation own = copy.current();
+    if (wanted.getOfLog()) {
+      sendLog(context, out);
+      return;
+    }
+    CopyIncarnation own = copy.current();
     Holding best = Holding.bestOf(copy, wanted);
     if (wanted.getHeir() != 0 && best.reaches().offset() == 0) {
       throw new IOException("It has no rows of shard " + wanted.getHeir());
@@ -62,26 +65,37 @@ CopyIncarnation own = copy.current();
       context.data().tidy();
     }
     if (applied.offset() < wanted.getOffset() && own.hasReadableLog()) {
-      sendLog(context, out); } }
+      sendLog(context, out);
+    }
+  }
 
-private static void sendLog(CopyContext context, Consumer<BackupPiece> out) throws IOException {
-FolderTransfer.send(context.layout().writes(), piece -> out.accept(piece.toBuilder().setPath(LOG + "/" + piece.getPath()).build()));
-}
+  private static void sendLog(CopyContext context, Consumer<BackupPiece> out) throws IOException {
+    FolderTransfer.send(
+        context.layout().writes(),
+        piece -> out.accept(piece.toBuilder().setPath(LOG + "/" + piece.getPath()).build()));
+  }
 
-/**
- * Blocks until another copy's log is in a new folder, whatever that copy's data holds.
- *
- * @throws IllegalStateException if it cannot be had
- */
-static LogFolder fetchLog(CopyContext context, String node, Path scratch, Fencing fences) throws IOException {
-var into = new DataFolder(scratch);
-try {
-transfer(context, node, Position.newBuilder().setShard(context.identity().shard()).setOfLog(true).build(), into, fences);
-} catch (StatusRuntimeException e) {
-throw new IllegalStateException("Cannot fetch the log of " + node + ", so nothing has changed. " + e.getMessage(), e);
-}
-return Layout.logIn(into.incoming().resolve(LOG));
-}
+  /**
+   * Blocks until another copy's log is in a new folder, whatever that copy's data holds.
+   *
+   * @throws IllegalStateException if it cannot be had
+   */
+  static LogFolder fetchLog(CopyContext context, String node, Path scratch, Fencing fences)
+      throws IOException {
+    var into = new DataFolder(scratch);
+    try {
+      transfer(
+          context,
+          node,
+          Position.newBuilder().setShard(context.identity().shard()).setOfLog(true).build(),
+          into,
+          fences);
+    } catch (StatusRuntimeException e) {
+      throw new IllegalStateException(
+          "Cannot fetch the log of " + node + ", so nothing has changed. " + e.getMessage(), e);
+    }
+    return Layout.logIn(into.incoming().resolve(LOG));
+  }
 
   /** Blocks until the other copy's rows are rolled forward, and ready to be swapped in. */
   static void fetch(CopyContext context, Holding offer, Position.Builder shard, Fencing fences)
@@ -90,15 +104,21 @@ return Layout.logIn(into.incoming().resolve(LOG));
     offer.fetchInto(context.data(), () -> receive(context, offer.node(), wanted, fences));
   }
 
-  private static void transfer(CopyContext context, String node, Position wanted, DataFolder into, Fencing fences) throws IOException {
-ManagedChannel channel = context.dial(node);
-try {
-var pieces = Pieces.of(ReplicationGrpc.newBlockingStub(channel).salvage(wanted));
-FolderTransfer.fetch(pieces, into, fences, () -> {});
-} finally { channel.shutdownNow(); } }
+  private static void transfer(
+      CopyContext context, String node, Position wanted, DataFolder into, Fencing fences)
+      throws IOException {
+    ManagedChannel channel = context.dial(node);
+    try {
+      var pieces = Pieces.of(ReplicationGrpc.newBlockingStub(channel).salvage(wanted));
+      FolderTransfer.fetch(pieces, into, fences, () -> {});
+    } finally {
+      channel.shutdownNow();
+    }
+  }
 
-private static void receive(CopyContext context, String node, Position wanted, Fencing fences) throws IOException {
-transfer(context, node, wanted, context.data(), fences);
+  private static void receive(CopyContext context, String node, Position wanted, Fencing fences)
+      throws IOException {
+    transfer(context, node, wanted, context.data(), fences);
     Path folder = context.data().incoming();
     if (Files.exists(folder.resolve(LOG))) {
       try (JournaledEngine engine = context.openEngine(folder);

@@ -86,7 +86,9 @@ final class Succession {
   private static Predicate<Holding> hasAllOf(CopyIncarnation own) {
     List<LogMarker> ends = own.confirmedEnds();
     LogMarker logged = own.remains().reaches();
-return other -> other.lineage().includes(other.reaches()) && !other.lineage().wasRepairedWithout(logged)
+    return other ->
+        other.lineage().includes(other.reaches())
+            && !other.lineage().wasRepairedWithout(logged)
             && ends.stream().allMatch(other::contains)
             && !own.isGivenUpBy(other.lineage());
   }

@@ -2,10 +2,10 @@ package dev.cenotaph.store.writable;
 
 import static java.util.Comparator.comparingLong;
 
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.replication.LogRegistry;
-import dev.cenotaph.protocol.v1.LogMark;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

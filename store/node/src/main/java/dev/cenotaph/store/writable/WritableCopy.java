@@ -338,8 +338,11 @@ public final class WritableCopy implements NodeRole {
     if (primary != null || current.shardHasStopped()) {
       current.reseed().keepOnlyFrom(primary);
     }
-    if (primary != null) { current.tellOfLoss(); }
-askForSoundRows(primary); Reseed.Seed seeded = current.reseed().ready();
+    if (primary != null) {
+      current.tellOfLoss();
+    }
+    askForSoundRows(primary);
+    Reseed.Seed seeded = current.reseed().ready();
     if (seeded != null && !current.isObsolete()) {
       replace(
           seeded.lineage(),

@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.core.RecordFile;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.simulation.world.SimDisk;
@@ -87,77 +87,79 @@ class NodeJournalTest {
   }
 
   /** The node keeps passing from few logs to many and back, also while a sync is being gathered. */
-@Test
-void crashesWhileLogsJoinLeaveAndAreCutChangeNoFrame() throws IOException {
-  segmentBytes = 8192;
-  create(LOGS);
-  int crossings = 0;
-  for (int life = 0; life < LIVES; life++) {
-    start();
-    disk.doomAfter(world.random().nextInt(100));
-    while (loop.process().alive()) {
-      loop.execute(() -> Io.run(this::writeWhileLogsComeAndGo));
-      world.pass(Duration.ofSeconds(1));
-      crossings += copies.stream().filter(copy -> !copy.left).count() == NodeJournal.FEW_LOGS ? 1 : 0;
+  @Test
+  void crashesWhileLogsJoinLeaveAndAreCutChangeNoFrame() throws IOException {
+    segmentBytes = 8192;
+    create(LOGS);
+    int crossings = 0;
+    for (int life = 0; life < LIVES; life++) {
+      start();
+      disk.doomAfter(world.random().nextInt(100));
+      while (loop.process().alive()) {
+        loop.execute(() -> Io.run(this::writeWhileLogsComeAndGo));
+        world.pass(Duration.ofSeconds(1));
+        crossings +=
+            copies.stream().filter(copy -> !copy.left).count() == NodeJournal.FEW_LOGS ? 1 : 0;
+      }
+      disk = disk.afterCrash(world);
     }
-    disk = disk.afterCrash(world);
-  }
-  assertThat(crossings).isGreaterThan(LIVES / 4);
-  assertThat(copies).allMatch(copy -> copy.cuts > 10);
-}
-
-private void writeWhileLogsComeAndGo() throws IOException {
-  Copy busy = world.pick(copies.subList(0, 3));
-  for (int steps = world.random().nextInt(10); steps >= 0; steps--) {
-    if (world.chance(0.2)) {
-      world.pick(copies.subList(3, LOGS)).leaveOrJoin();
-    } else {
-      (world.chance(0.8) ? busy : world.pick(copies)).step();
-    }
-  }
-}
-
-@Test
-void zerosThatAnEarlierReleaseLeftInTheJournalAreNotWrittenAgain() throws IOException {
-  syncsForOneWriteToEach(NodeJournal.FEW_LOGS, 100);
-  Copy copy = copies.get(0);
-  int zeros = 32 << 10;
-  ByteBuffer entry = ByteBuffer.allocate(32 + zeros);
-  entry.putInt(copy.shard).putLong(copy.log.id()).putLong(2).putLong(24).putInt(zeros);
-  try (var file = new RecordFile(disk.open("0000000000000001.journal"), "journal", 1)) {
-    file.appendDurably(entry.array());
+    assertThat(crossings).isGreaterThan(LIVES / 4);
+    assertThat(copies).allMatch(copy -> copy.cuts > 10);
   }
 
-  start();
-
-  assertThat(copy.synced).isEqualTo(6);
-}
-
-@Test
-void aDamagedJournalBringsBackNoFrameThatWasCut() throws IOException {
-  syncsForOneWriteToEach(LOGS, 100);
-  Copy copy = copies.get(0);
-  loop.execute(() -> Io.run(copy::cut));
-  world.pass(Duration.ofSeconds(1));
-
-  damageTheJournalsEnd();
-  start();
-
-  assertThat(copy.synced).isEqualTo(4);
-}
-
-/** That is where a segment is released. */
-private void damageTheJournalsEnd() {
-  for (String name : journalNames()) {
-    try (var records = new RecordFile(disk.open(name), "journal", 1)) {
-      if (records.end() > records.start()) {
-        disk.open(name).write(ByteBuffer.wrap(new byte[] {7, 7, 7, 7}), records.end() - 12);
+  private void writeWhileLogsComeAndGo() throws IOException {
+    Copy busy = world.pick(copies.subList(0, 3));
+    for (int steps = world.random().nextInt(10); steps >= 0; steps--) {
+      if (world.chance(0.2)) {
+        world.pick(copies.subList(3, LOGS)).leaveOrJoin();
+      } else {
+        (world.chance(0.8) ? busy : world.pick(copies)).step();
       }
     }
   }
-}
 
-@Test void oneSyncServesEveryLog() throws IOException {
+  @Test
+  void zerosThatAnEarlierReleaseLeftInTheJournalAreNotWrittenAgain() throws IOException {
+    syncsForOneWriteToEach(NodeJournal.FEW_LOGS, 100);
+    Copy copy = copies.get(0);
+    int zeros = 32 << 10;
+    ByteBuffer entry = ByteBuffer.allocate(32 + zeros);
+    entry.putInt(copy.shard).putLong(copy.log.id()).putLong(2).putLong(24).putInt(zeros);
+    try (var file = new RecordFile(disk.open("0000000000000001.journal"), "journal", 1)) {
+      file.appendDurably(entry.array());
+    }
+
+    start();
+
+    assertThat(copy.synced).isEqualTo(6);
+  }
+
+  @Test
+  void aDamagedJournalBringsBackNoFrameThatWasCut() throws IOException {
+    syncsForOneWriteToEach(LOGS, 100);
+    Copy copy = copies.get(0);
+    loop.execute(() -> Io.run(copy::cut));
+    world.pass(Duration.ofSeconds(1));
+
+    damageTheJournalsEnd();
+    start();
+
+    assertThat(copy.synced).isEqualTo(4);
+  }
+
+  /** That is where a segment is released. */
+  private void damageTheJournalsEnd() {
+    for (String name : journalNames()) {
+      try (var records = new RecordFile(disk.open(name), "journal", 1)) {
+        if (records.end() > records.start()) {
+          disk.open(name).write(ByteBuffer.wrap(new byte[] {7, 7, 7, 7}), records.end() - 12);
+        }
+      }
+    }
+  }
+
+  @Test
+  void oneSyncServesEveryLog() throws IOException {
     assertThat(syncsForOneWriteToEach(LOGS, 100)).isOne();
   }
 
@@ -293,7 +295,7 @@ private void damageTheJournalsEnd() {
     private int purgedSubjects;
     private int purges;
     private int cuts;
-private boolean left;
+    private boolean left;
 
     Copy(int shard) {
       this.shard = shard;
@@ -305,7 +307,7 @@ private boolean left;
 
     void open() throws IOException {
       left = false;
-log = new WriteLog(folder());
+      log = new WriteLog(folder());
       assertThat(log.tailDamage()).isNull();
       assertThat((int) log.durableOffset()).isBetween(synced, written.size());
       synced = (int) log.durableOffset();
@@ -328,11 +330,20 @@ log = new WriteLog(folder());
     }
 
     void leaveOrJoin() throws IOException {
-if (left) { open(); } else { log.finishSyncs(); log.close(); left = true; }
-}
+      if (left) {
+        open();
+      } else {
+        log.finishSyncs();
+        log.close();
+        left = true;
+      }
+    }
 
-void step() throws IOException { if (left) { return; }
-if (world.chance(0.03)) {
+    void step() throws IOException {
+      if (left) {
+        return;
+      }
+      if (world.chance(0.03)) {
         purge();
       } else if (world.chance(0.05)) {
         subject++;
