@@ -1,5 +1,7 @@
 package dev.cenotaph.engines;
 
+import dev.cenotaph.participant.Throttle;
+import java.util.function.Predicate;
 import com.google.common.io.ByteStreams;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
@@ -116,7 +118,15 @@ public interface RowEngine extends Closeable {
   RowScan rawScan();
 
   /**
-   * Durably rids the engine's files of every row that was removed before the last {@link #flush}
+ * Begins to remove the rows of subjects that take no more writes here, on a thread of the caller's
+ * own. It gives a scan of whatever may still hold some, in which each row is cheap to remove.
+ */
+default RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException { return rawScan(); }
+
+/** Whether its own work in the background has met a bad block since the last call. */
+default boolean metDamage() { return false; }
+
+/** Durably rids the engine's files of every row that was removed before the last {@link #flush}
    * and {@link Purge#isFinal stays removed}. It changes no file that a snapshot may share. One runs
    * at a time, and it ends before the engine is closed.
    */

@@ -30,7 +30,11 @@ public final class ScratchCopy implements Closeable {
     return copy;
   }
 
-  /** Returns only if the path lies in a scratch copy, and then gives an exception to throw. */
+  public static boolean holds(Path path) {
+return OPEN.stream().anyMatch(copy -> path.toAbsolutePath().startsWith(copy.folder));
+}
+
+/** Returns only if the path lies in a scratch copy, and then gives an exception to throw. */
   public static IOException spoilOrHalt(Path path, String why, Throwable cause) {
     var failure = new IOException(why + ": " + cause.getMessage(), cause);
     for (ScratchCopy copy : OPEN) {

@@ -78,10 +78,7 @@ public final class SegmentSums {
     return true;
   }
 
-  /** At least as much as the borrowed values take. */
-  public long bytes() {
-    return sums.values().stream().mapToLong(Sum::end).sum();
-  }
+  
 
   /** Durably forgets the segments with names up to this one, before they are dropped. */
   public void forgetThrough(long name) throws IOException {

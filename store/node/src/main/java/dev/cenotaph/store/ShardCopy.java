@@ -382,9 +382,7 @@ public final class ShardCopy implements Store, Closeable {
     } catch (RowDamage.Refusal e) {
       LOG.debug("No backup is taken: {}", e.getMessage());
     }
-    if (context.damage().readingIsDue()) {
-      role.incarnation().damage();
-    }
+    role.incarnation().checkIfDue();
   }
 
   /** One scrub that succeeds is enough, even if it found a backup clean and left it as it was. */

@@ -308,7 +308,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
             fencing,
             new Backups(spec, layout),
             new RowDamage(),
-            new Staging(layout.staging()),
+            new Staging(layout.staging(), room),
             new Replayer.Counts(new AtomicLong(), new AtomicLong()),
             new AtomicReference<>(List.of()),
             upkeep,

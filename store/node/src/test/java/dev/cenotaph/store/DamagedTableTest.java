@@ -1,5 +1,8 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.protocol.v1.StoreShards;
+import dev.cenotaph.protocol.v1.SplitPhase;
+import dev.cenotaph.protocol.v1.ShardState;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.until;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -74,7 +77,28 @@ class DamagedTableTest {
     assertThat(hurt.count("ann")).isZero();
   }
 
-  private void awaitMended() throws Exception {
+  @Test
+void soDoesOneWhoseReadMeetsIt() throws Exception {
+assertThatThrownBy(() -> hurt.count("ann")).hasStackTraceContaining("checksum mismatch");
+
+awaitMended();
+
+assertThat(hurt.count("ann")).isEqualTo(5);
+}
+
+@Test
+void soDoesOneThatIsPreparingASplit() throws Exception {
+ShardState.Builder shard = copies.authority.state().toBuilder();
+shard.setVersion(shard.getVersion() + 1000).setSplit(SplitPhase.PREPARING);
+hurt.host().learn(StoreShards.newBuilder().setStore("main").addShards(shard).build());
+
+awaitMended();
+
+assertThat(hurt.store().portion().split()).isEqualTo(SplitPhase.PREPARING);
+assertThat(hurt.count("ann")).isEqualTo(5);
+}
+
+private void awaitMended() throws Exception {
     reopened.get(60, SECONDS);
     hurt.awaitUpkeep();
     copies.awaitInSync(3);

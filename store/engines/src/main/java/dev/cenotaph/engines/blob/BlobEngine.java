@@ -94,7 +94,9 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
-  public RowScan rawScan() {
+public boolean metDamage() { return index.metDamage(); }
+
+@Override public RowScan rawScan() {
     RowScan scan = index.rawScan();
     return scan.removingBy(rows -> indexedPacks.inTurn(() -> scan.remove(rows)));
   }

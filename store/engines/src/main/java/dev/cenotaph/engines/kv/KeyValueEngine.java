@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.kv;
 
+import java.util.function.LongSupplier;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -45,15 +46,16 @@ public final class KeyValueEngine implements RowEngine {
   private final Batch batch;
   private final Sweeper sweeper;
   private final Staging staging;
-  private final Path folder;
+  private final LongSupplier freeBytes;
   private final BorrowedValues borrowed;
   private final ReadsInProgress reads = new ReadsInProgress();
 
   /** Held to change rows, so that a purge which moves values undoes no change. */
   private final Lock turn = new ReentrantLock(true);
 
-  public KeyValueEngine(Path folder) throws IOException {
-    this.folder = folder;
+  public KeyValueEngine(Path folder) throws IOException { this(folder, folder.toFile()::getUsableSpace); }
+
+KeyValueEngine(Path folder, LongSupplier freeBytes) throws IOException { this.freeBytes = freeBytes;
     borrowed = new BorrowedValues(folder);
     rocks = new Rocks(folder, List.of(ROWS));
     rows = rocks.table(ROWS);
@@ -106,7 +108,9 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
-  public RowScan rawScan() {
+public boolean metDamage() { return rocks.metDamage(); }
+
+@Override public RowScan rawScan() {
     RowScan scan = new KeyValueScan(rocks, rows, batch, staging);
     return scan.removingBy(found -> inTurn(() -> scan.remove(found)));
   }
@@ -130,13 +134,11 @@ public final class KeyValueEngine implements RowEngine {
     releaseAll();
     // Reading the segments in order brings them into the page cache for the reads at random.
     var unused = borrowed.sums.hold();
-    new Room(folder.toFile()::getUsableSpace)
-        .use(
-            borrowed.sums.bytes(),
+    var mover = new ValueMover(rocks, rows, staging, borrowed.segments, turn);
+new Room(freeBytes) .use( mover.bytesThrough(last, throttle),
             "move values from the write log into the table",
             () -> {
-              new ValueMover(rocks, rows, staging, borrowed.segments, turn)
-                  .moveThrough(last, throttle);
+              mover.moveThrough(last, throttle);
               flush();
             });
     borrowed.sums.forgetThrough(last);

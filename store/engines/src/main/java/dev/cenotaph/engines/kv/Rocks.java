@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.kv;
 
+import org.rocksdb.LiveFileMetaData;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.cenotaph.core.DurableFiles;
@@ -80,8 +81,25 @@ public final class Rocks implements AutoCloseable {
       tuning.close();
       throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
     }
-    tuning.pace.follow(families.stream().map(this::table).toList());
-  }
+    requireTableFiles();
+tuning.pace.follow(families.stream().map(this::table).toList()); }
+
+/** RocksDB checks this itself only together with checks that {@link Tuning} turns off. */
+private void requireTableFiles() throws IOException {
+for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
+Path file = folder.resolve(Path.of(table.fileName()).getFileName());
+// A merge may have replaced it since it was listed.
+if (file.toFile().length() != table.size() && isLive(table)) {
+close();
+throw new IOException("Cannot open " + folder + ": " + file + " is missing or cut short");
+} } }
+
+private boolean isLive(LiveFileMetaData table) {
+return db.getLiveFilesMetaData().stream().anyMatch(now -> now.fileName().equals(table.fileName()));
+}
+
+/** See {@link dev.cenotaph.engines.RowEngine#metDamage}. */
+public boolean metDamage() { return tuning.failedMerges.metDamage(); }
 
   /** The table, for use inside {@link #call}. */
   public Table table(Family family) {
@@ -158,7 +176,7 @@ public final class Rocks implements AutoCloseable {
   }
 
   void purge(Purge purge, LongSupplier freeBytes) throws IOException {
-    // A rewrite that meets a bad block makes RocksDB fail every write until it is opened again.
+    // A rewrite that meets a bad block has been in vain, and in a scratch copy it fails every write.
     check();
     call(
         () -> {

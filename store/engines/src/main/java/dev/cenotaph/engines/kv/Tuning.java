@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.kv;
 
+import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.core.DiskBudget;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -60,7 +61,9 @@ final class Tuning implements AutoCloseable {
   final RocksBudget pace = own(new RocksBudget());
   final Compactor compactor = own(new Compactor());
 
-  final DBOptions database =
+  final FailedMerges failedMerges = own(new FailedMerges());
+
+final DBOptions database =
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
@@ -95,8 +98,11 @@ final class Tuning implements AutoCloseable {
       own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
 
   Tuning(Path folder) {
+// With these checks, a merge that meets a bad block fails every later write. Without them a failed
+// flush is tried again for ever, but outside a scratch copy FailedWrites ends the process first.
+database.setParanoidChecks(ScratchCopy.holds(folder));
     database.setListeners(
-        List.of(pace, compactor, own(new FailedWrites()), own(new LinkWatch(folder))));
+        List.of(pace, compactor, failedMerges, own(new FailedWrites()), own(new LinkWatch(folder))));
   }
 
   /** The caller closes them. */

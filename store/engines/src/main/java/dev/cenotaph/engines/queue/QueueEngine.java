@@ -170,7 +170,9 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-  public RowScan rawScan() {
+public boolean metDamage() { return rocks.metDamage(); }
+
+@Override public RowScan rawScan() {
     return new QueueScan(rocks, tables, dispatcher);
   }
 

@@ -1,5 +1,8 @@
 package dev.cenotaph.engines.search;
 
+import org.apache.lucene.util.Bits;
+import dev.cenotaph.participant.Throttle;
+import java.util.function.Predicate;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
@@ -122,7 +125,30 @@ final class LuceneIndex implements Closeable {
     return more;
   }
 
-  long[] count(List<Selection> selections, WorkBudget budget) throws IOException {
+  /**
+ * Walks each segment in order, and holds no lock meanwhile. A merge can move a document between
+ * finding and deleting it, and then it looks again.
+ */
+void removeIf(Predicate<Documents.Source> unwanted, Throttle pace) throws IOException {
+for (boolean whole = false; !whole; ) {
+whole = true;
+DirectoryReader reader = acquire();
+try {
+for (LeafReaderContext leaf : reader.leaves()) { whole &= removeFrom(leaf.reader(), unwanted, pace); }
+} finally { reader.decRef(); } } }
+
+/** Returns false if the segment has been merged away. */
+private boolean removeFrom(LeafReader segment, Predicate<Documents.Source> unwanted, Throttle pace) throws IOException {
+Bits live = segment.getLiveDocs();
+var sources = new Documents.Sources(segment);
+for (int doc = 0; doc < segment.maxDoc(); doc++) {
+if (doc % WorkBudget.STEP_ROWS == 0) { pace.rest(); }
+if ((live == null || live.get(doc)) && unwanted.test(sources.of(doc)) && !tryDelete(segment, doc)) { return false; }
+}
+return true;
+}
+
+long[] count(List<Selection> selections, WorkBudget budget) throws IOException {
     long[] counts = new long[selections.size()];
     DirectoryReader reader = acquire();
     try {

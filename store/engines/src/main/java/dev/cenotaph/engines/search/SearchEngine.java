@@ -1,5 +1,7 @@
 package dev.cenotaph.engines.search;
 
+import dev.cenotaph.participant.Throttle;
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Streams;
@@ -130,7 +132,15 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
-  public void purge(Purge purge) throws IOException {
+public RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException {
+index.shed(unwanted, pace);
+return rows.rawScan();
+}
+
+@Override
+public boolean metDamage() { return rows.metDamage(); }
+
+@Override public void purge(Purge purge) throws IOException {
     rows.purge(purge);
     index.purge(purge);
   }

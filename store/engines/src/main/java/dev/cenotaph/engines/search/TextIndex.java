@@ -1,5 +1,7 @@
 package dev.cenotaph.engines.search;
 
+import dev.cenotaph.participant.Throttle;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -189,7 +191,13 @@ final class TextIndex implements Closeable {
     return new TextScan(this, index);
   }
 
-  void purge(Purge purge) throws IOException {
+  /** Removes every document of subjects that get no new ones. */
+void shed(Predicate<String> unwanted, Throttle pace) throws IOException {
+catchUp();
+index.removeIf(row -> unwanted.test(row.subject()), pace);
+}
+
+void purge(Purge purge) throws IOException {
     index.purge(purge);
   }
 

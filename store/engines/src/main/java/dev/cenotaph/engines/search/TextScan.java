@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.search;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -82,28 +83,18 @@ record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
    */
   private long remove(Row row) throws IOException {
     String group = row.locator().toStringUtf8();
-    long removed = 0;
-    List<Hit> hits = new ArrayList<>();
-    do {
-      hits.clear();
-      DirectoryReader reader = index.acquire();
-      try {
-        visit(
-            reader,
-            group,
-            hit -> {
-              if (sighting(hit, row.locator()).equals(row)) {
-                hits.add(hit);
-              }
-            });
-        for (Hit hit : hits) {
-          removed += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
-        }
-      } finally {
-        reader.decRef();
-      }
-    } while (!hits.isEmpty());
-    return removed;
+    long[] removed = {0};
+var found = new AtomicBoolean(true);
+while (found.getAndSet(false)) {
+DirectoryReader reader = index.acquire();
+try {
+visit(reader, group, hit -> {
+if (sighting(hit, row.locator()).equals(row)) {
+found.set(true);
+removed[0] += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
+} });
+} finally { reader.decRef(); } }
+return removed[0];
   }
 
   private static TermsEnum subjects(DirectoryReader reader) throws IOException {

@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.kv;
 
+import dev.cenotaph.engines.Room;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
@@ -147,7 +148,17 @@ class BorrowingKeyValueTest extends RowEngineContract {
   }
 
   @Test
-  void overwrittenValuesCannotFillTheDisk() throws IOException {
+void aPurgeNeedsNoRoomForOverwrittenValues() throws IOException {
+try (RowEngine engine = LendingLog.feeding(new KeyValueEngine(root, () -> Room.SPARE_BYTES + 2000), writeLog)) {
+for (int offset = 1; offset <= 200; offset++) { engine.apply(List.of(row(offset, "ann"))); }
+
+engine.purge(purge(Throttle.NONE));
+
+assertThat(borrowed()).isEmpty();
+assertThat(everyRow(engine)).containsExactly(row(200, "ann"));
+} }
+
+@Test void overwrittenValuesCannotFillTheDisk() throws IOException {
     try (RowEngine engine = open(root)) {
       Change.Put last = null;
       for (int offset = 1; offset <= 400; offset++) {

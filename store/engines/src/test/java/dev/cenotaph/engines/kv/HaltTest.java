@@ -91,12 +91,23 @@ class HaltTest {
           };
       assertThatThrownBy(() -> rocks.call(merge)).hasMessageContaining("checksum mismatch");
 
-      KnownBug.expectedToFail(
-          "block-1", () -> assertThatNoException().isThrownBy(() -> writeEntry(rocks, family)));
+      writeEntry(rocks, family);
+rocks.flush();
+assertThat(rocks.metDamage()).isTrue();
+assertThatThrownBy(rocks::check).hasMessageContaining("checksum mismatch");
     }
   }
 
-  private static void writeEntry(Rocks rocks, Rocks.Family family) throws IOException {
+  @Test
+void aTableThatHasLostAFileDoesNotOpen(@TempDir Path folder) throws Exception {
+var family = new Rocks.Family("rows", Rocks.Layout.STAGED);
+try (var rocks = new Rocks(folder, List.of(family))) { writeEntry(rocks, family); rocks.flush(); }
+for (Path file : FileTrees.walk(folder)) { if (file.toString().endsWith(".sst")) { Files.delete(file); } }
+
+assertThatThrownBy(() -> new Rocks(folder, List.of(family))).hasMessageContaining("Cannot open");
+}
+
+private static void writeEntry(Rocks rocks, Rocks.Family family) throws IOException {
     rocks.call(
         () -> {
           try (Batch batch = rocks.newBatch()) {

@@ -154,7 +154,9 @@ final class UploadCall implements StreamObserver<Mutation> {
             if (!ended) {
               action.run();
             }
-          } catch (IOException | RuntimeException e) {
+          } catch (Upload.NoRoom e) {
+turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(e.getMessage())));
+} catch (IOException | RuntimeException e) {
             client.onError(Failure.status(e));
             end();
           }

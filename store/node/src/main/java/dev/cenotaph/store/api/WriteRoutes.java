@@ -99,8 +99,7 @@ record WriteRoutes(Requests requests) {
           throw Failure.problem(requests.turnAway(requests.tooLarge()));
         }
       }
-      return upload.finish();
-    }
+      return upload.finish(); } catch (Upload.NoRoom e) { throw overloaded(e); }
   }
 
   private void awaitRoom(Context context) {
@@ -108,12 +107,11 @@ record WriteRoutes(Requests requests) {
     try {
       Bodies.awaitRoom(
           context, Math.min(declared < 0 ? Long.MAX_VALUE : declared, UploadCall.HELD_BYTES));
-    } catch (OverloadedException e) {
-      throw Failure.problem(
-          requests.turnAway(
-              Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(e.getMessage()))));
-    }
-  }
+    } catch (OverloadedException e) { throw overloaded(e); } }
+
+private Problem overloaded(Exception why) {
+return Failure.problem(requests.turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(why.getMessage()))));
+}
 
   private static Named named(Context context) {
     return new Named(

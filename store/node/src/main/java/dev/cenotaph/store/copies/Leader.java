@@ -371,9 +371,7 @@ final class Leader {
 
   synchronized void disconnected(String node) {
     Follower follower = followers.get(node);
-    if (follower != null) {
-      follower.state().disconnected();
-    }
+    if (follower != null && follower.state().isConnected()) { follower.state().disconnected(reads.renumber()); beat(true); }
   }
 
   synchronized void excuse(long nanos) {

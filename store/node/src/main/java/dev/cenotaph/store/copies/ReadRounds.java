@@ -39,7 +39,10 @@ final class ReadRounds {
     return sent;
   }
 
-  CompletableFuture<Void> join() {
+  /** Numbers a round that no earlier heartbeat had. The caller must then send it. */
+long renumber() { return ++sent; }
+
+CompletableFuture<Void> join() {
     if (next == null) {
       next = new CompletableFuture<>();
     }

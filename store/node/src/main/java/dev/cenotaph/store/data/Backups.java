@@ -1,5 +1,7 @@
 package dev.cenotaph.store.data;
 
+import org.slf4j.LoggerFactory;
+import dev.cenotaph.engines.Room;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
@@ -367,9 +369,7 @@ public final class Backups implements BackupCatalog {
     try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
-      if (use == Use.RESTORE_ONLY_COPY) {
-        Folders.unshare(draft());
-      }
+      if (use == Use.RESTORE_ONLY_COPY) { unshareDraft(); }
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
       FolderOwner.label(draft(), layout);
@@ -391,7 +391,15 @@ public final class Backups implements BackupCatalog {
     return backup;
   }
 
-  /** A folder that stayed without being listed would escape every scrub and certificate. */
+  /** Without a backup the log would grow until it filled the disk, so a shared one is better. */
+private void unshareDraft() throws IOException {
+try {
+DiskRoom.forWorkIn(root).use(Folders.bytes(draft()), "give a backup its own files", () -> Folders.unshare(draft()));
+} catch (Room.Lack e) {
+LoggerFactory.getLogger(Backups.class).error("{} in {}. It shares the data's, so one bad block can spoil both", e.getMessage(), root);
+} }
+
+/** A folder that stayed without being listed would escape every scrub and certificate. */
   private Backup publish(Path folder) throws IOException {
     try {
       DurableFiles.rename(draft(), folder);
@@ -440,7 +448,7 @@ public final class Backups implements BackupCatalog {
   private static long fill(Path copy, Backup old, Edit edit) throws IOException {
     try {
       DurableFiles.createFolder(copy);
-      Folders.copy(old.data(), copy);
+      DiskRoom.forWorkIn(copy).use(old.bytes(), "scrub a backup", () -> Folders.copy(old.data(), copy));
       edit.apply(copy);
       Folders.sync(copy);
       return Folders.bytes(copy);

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ public final class DiskRoom {
 
   private final AtomicLong allOwedBytes = new AtomicLong();
 
-  private record Look(long roomBytes, long atNanos) {}
+  private record Look(AtomicLong roomBytes, long atNanos) {}
 
   public void owe(int shard, long bytes) {
     allOwedBytes.addAndGet(bytes - Objects.requireNonNullElse(owedBytes.put(shard, bytes), 0L));
@@ -45,19 +46,28 @@ public final class DiskRoom {
     return seemsFull(layout.data()) ? layout.data() : null;
   }
 
-  private boolean seemsFull(Path folder) {
-    Object device = devices.computeIfAbsent(folder, DiskRoom::deviceOf);
-    if (device == null) {
-      return false;
-    }
+  /** Says whether a client's bytes fit on a folder's disk beside the reserve, and counts them if so. */
+public boolean take(Path folder, long bytes) {
+AtomicLong room = roomBytes(folder);
+if (room.addAndGet(-bytes) >= allOwedBytes.get()) { return true; }
+room.addAndGet(bytes);
+return false;
+}
 
-    Look last = looks.get(device);
-    if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
-      last = new Look(roomIn(folder), System.nanoTime());
-      looks.put(device, last);
-    }
-    return last.roomBytes() < allOwedBytes.get();
-  }
+/** The room that background work may claim in a folder. It stops at the reserve. */
+public static Room forWorkIn(Path folder) { return new Room(() -> roomIn(folder)); }
+
+private boolean seemsFull(Path folder) { return roomBytes(folder).get() < allOwedBytes.get(); }
+
+private AtomicLong roomBytes(Path folder) {
+Object device = devices.computeIfAbsent(folder, DiskRoom::deviceOf);
+if (device == null) { return new AtomicLong(Long.MAX_VALUE); }
+Look last = looks.get(device);
+if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
+last = new Look(new AtomicLong(roomIn(folder)), System.nanoTime());
+looks.put(device, last);
+}
+return last.roomBytes(); }
 
   /** Null for a folder that is not there. */
   private static @Nullable Object deviceOf(Path folder) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.engines.Room;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -37,7 +38,8 @@ public final class FolderTransfer {
   public static void send(Path root, Consumer<BackupPiece> out) throws IOException {
     for (Path path : FileTrees.walk(root)) {
       var piece = BackupPiece.newBuilder().setPath(root.relativize(path).toString());
-      if (Files.isDirectory(path)) {
+      if (path.equals(root)) { piece.setFolderBytes(Folders.bytes(root)); }
+if (Files.isDirectory(path)) {
         out.accept(piece.setFolder(true).build());
       } else {
         sendFile(path, bytes -> out.accept(piece.setBytes(bytes).build()));
@@ -75,8 +77,8 @@ public final class FolderTransfer {
   public static void fetch(Pieces pieces, DataFolder data, Fencing own, Runnable progress)
       throws IOException {
     // A shard is short of a copy meanwhile, so this may take all that the disk spares.
-    try (var unused = DiskBudget.node().owe(() -> 0.5)) {
-      var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw);
+    Room room = DiskRoom.forWorkIn(data.root());
+try (var unused = DiskBudget.node().owe(() -> 0.5)) { var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw, room);
       for (BackupPiece piece = pieces.next(); piece != null; piece = pieces.next()) {
         awaitFences(own, piece.getFencePosition());
         receiver.receive(piece);
@@ -84,9 +86,7 @@ public final class FolderTransfer {
       }
     } catch (IOException | RuntimeException e) {
       // No sweep or purge would reach the rows of half a backup.
-      data.tidy();
-      throw e;
-    }
+      data.tidy(); throw e; } finally { room.release(); }
   }
 
   /** The same, for a primary's backup. */
@@ -118,9 +118,12 @@ public final class FolderTransfer {
     private final Path root;
     private final LongConsumer budget;
     private final Set<Path> unsynced = new HashSet<>();
-    private long unsyncedBytes;
+    private final Room room;
+private long unsyncedBytes;
+private long totalBytes;
+private long receivedBytes;
 
-    Receiver(Path root, LongConsumer budget) {
+    Receiver(Path root, LongConsumer budget, Room room) { this.room = room;
       this.budget = budget;
       this.root = root.normalize();
     }
@@ -130,7 +133,8 @@ public final class FolderTransfer {
       if (!path.startsWith(root)) {
         throw new IOException("The other node sent a path outside its backup");
       }
-      if (piece.getFolder()) {
+      claimRest(piece);
+if (piece.getFolder()) {
         Files.createDirectories(path);
         return;
       }
@@ -145,8 +149,13 @@ public final class FolderTransfer {
         }
         Folders.sync(unsynced);
         unsynced.clear();
-        unsyncedBytes = 0;
-      }
-    }
+        unsyncedBytes = 0; } }
+
+/** So a folder that cannot fit fails at its first piece. */
+private void claimRest(BackupPiece piece) throws IOException {
+totalBytes = Math.max(totalBytes + piece.getFolderBytes(), receivedBytes + piece.getBytes().size());
+if (!room.claim(totalBytes - receivedBytes)) { throw Room.lacking(totalBytes, "fetch another copy's rows"); }
+receivedBytes += piece.getBytes().size();
+}
   }
 }

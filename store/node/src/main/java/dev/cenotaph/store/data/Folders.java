@@ -69,13 +69,13 @@ public final class Folders {
 
   /** Durably gives each file that has another name bytes of its own. */
   static void unshare(Path folder) throws IOException {
-    var room = new Room(folder.toFile()::getUsableSpace);
+    
     List<Path> paths = FileTrees.walk(folder);
     for (Path file : paths) {
       if (Files.isRegularFile(file, NOFOLLOW_LINKS)
           && (int) Files.getAttribute(file, "unix:nlink") > 1) {
         Path copy = file.resolveSibling(file.getFileName() + ".new");
-        room.use(Files.size(file), "take a backup", () -> BulkFiles.copy(file, copy));
+        BulkFiles.copy(file, copy);
         Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
       }
     }

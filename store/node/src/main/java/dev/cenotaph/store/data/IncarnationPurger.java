@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import java.util.concurrent.CompletionException;
 import com.google.common.io.Files;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
@@ -71,8 +72,20 @@ final class IncarnationPurger implements Purger {
    * their bytes. A purge of erased rows may run between its steps.
    */
   void dropOthers(Portion portion, Executor engineLoop, Throttle pace) throws IOException {
-    RowScan scan = engine.rows().rawScan();
-    String cursor = "";
+    try { removeOthers(portion, engineLoop, pace); } catch (IOException | CompletionException e) {
+context.damage().suspect();
+throw e;
+}
+synchronized (this) { purge(purged(), portion.others(), pace); engine.holdOnly(portion.modulus()); }
+}
+
+private void removeOthers(Portion portion, Executor engineLoop, Throttle pace) throws IOException {
+RowScan scan;
+synchronized (this) {
+checkRunning();
+scan = engine.rows().shed(subject -> !portion.owns(subject), pace.after(this::checkRunning));
+}
+String cursor = "";
     do {
       pace.rest();
       synchronized (this) {
@@ -84,10 +97,6 @@ final class IncarnationPurger implements Purger {
         cursor = stretch.next();
       }
     } while (!cursor.isEmpty());
-    synchronized (this) {
-      purge(purged(), portion.others(), pace);
-      engine.holdOnly(portion.modulus());
-    }
   }
 
   @Override

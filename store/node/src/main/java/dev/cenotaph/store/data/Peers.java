@@ -220,7 +220,11 @@ public final class Peers {
         : null;
   }
 
-  /** On a replica's node, takes the authority's word on the shard that it follows. */
+  public int copyCountOf(String storeName, int shard) {
+return state(storeName, shard).map(ShardState::getCopiesCount).orElseGet(() -> config.cluster().store(storeName).copies());
+}
+
+/** On a replica's node, takes the authority's word on the shard that it follows. */
   public void heardThatPrimaryServes(int shard) {
     primaryServedAtNanos.put(shard, System.nanoTime());
   }

@@ -33,6 +33,7 @@ public final class RowDamage {
   private volatile @Nullable String found;
   private volatile long restsUntilNanos = System.nanoTime();
   private volatile boolean suspected;
+private volatile @Nullable String hindrance;
 
   /** Reads all the rows, and says how they are damaged, if they are. */
   @Nullable String read(RowEngine rows) throws IOException {
@@ -51,7 +52,8 @@ public final class RowDamage {
     long now = System.nanoTime();
     restsUntilNanos = now + Math.max(LEAST_REST_NANOS, RESTS_PER_READING * (now - startNanos));
     found = damage;
-    return damage;
+if (damage == null) { hindrance = null; }
+return damage;
   }
 
   private static @Nullable String readOnce(RowEngine rows) throws IOException {
@@ -81,7 +83,10 @@ public final class RowDamage {
     return found != null && System.nanoTime() - restsUntilNanos < 0;
   }
 
-  /** Says that work on the rows has failed, perhaps for damage. */
+  /** Adds to the alert why the copy does not mend itself. */
+public void cannotMend(String why) { hindrance = why; }
+
+/** Says that work on the rows has failed, perhaps for damage. */
   void suspect() {
     suspected = true;
   }
@@ -98,7 +103,7 @@ public final class RowDamage {
                 StoreFault.newBuilder()
                     .setKind(StoreFault.Kind.DAMAGED_ROWS)
                     .setName("shard " + shard)
-                    .setDetail(advice(Ascii.truncate(damage, 250, "...")))
+                    .setDetail(hindrance == null ? advice(Ascii.truncate(damage, 250, "...")) : "This copy's rows are damaged, and it cannot mend them. " + hindrance)
                     .build());
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import org.slf4j.LoggerFactory;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -49,7 +50,8 @@ public final class StagedUpload implements Upload, Staging.Open {
     }
     small = small.concat(piece);
     if (size > Limits.VALUE_BYTES) {
-      file = staging.onDisk(this::spill);
+      staging.claim(small.size());
+file = staging.onDisk(this::spill);
       small = ByteString.EMPTY;
     }
     return true;
@@ -119,9 +121,10 @@ public final class StagedUpload implements Upload, Staging.Open {
   public synchronized void close() {
     staging.closed(this);
     if (file != null) {
-      Io.run(file::close);
-      file = null;
-      Staging.discard(path);
+      try { file.close(); } catch (IOException e) {
+LoggerFactory.getLogger(StagedUpload.class).warn("Cannot close a discarded value: {}", e.toString());
+}
+file = null; Staging.discard(path);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.store.Upload;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -24,16 +25,15 @@ import org.slf4j.LoggerFactory;
 /** Large values that the gate has yet to admit. A sealed one's name ends in its CRC-32C. */
 public final class Staging {
   private final Path folder;
+private final DiskRoom room;
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
   private final Map<Thread, Long> writingSinceNanos = new ConcurrentHashMap<>();
   private final ForwardedValues forwarded;
 
   /** Opens the folder, and removes what an earlier process left there. */
-  public Staging(Path folder) throws IOException {
-    this(folder, Ticker.systemTicker());
-  }
+  public Staging(Path folder, DiskRoom room) throws IOException { this(folder, room, Ticker.systemTicker()); }
 
-  Staging(Path folder, Ticker clock) throws IOException {
+  Staging(Path folder, DiskRoom room, Ticker clock) throws IOException { this.room = room;
     this.folder = folder;
     forwarded = new ForwardedValues(this, clock);
     DurableFiles.createFolder(folder);
@@ -71,8 +71,10 @@ public final class Staging {
     DurableFiles.sync(folder);
   }
 
-  /**
-   * Runs an upload's write or sync. The log is on the same disk, so a failure ends the process as
+  /** Throws unless so many more bytes fit beside the disk's reserve. */
+void claim(long bytes) throws Upload.NoRoom { if (!room.take(folder, bytes)) { throw new Upload.NoRoom(folder); } }
+
+/** Runs an upload's write or sync. The log is on the same disk, so a failure ends the process as
    * the log's own would, unless it is no fault of the disk.
    */
   <T> T onDisk(Io.Call<T> step) throws IOException {
@@ -80,7 +82,8 @@ public final class Staging {
     try {
       return step.call();
     } catch (IOException e) {
-      if (!(e instanceof ClosedChannelException)
+      if (String.valueOf(e.getMessage()).contains("No space left")) { throw new Upload.NoRoom(folder); }
+if (!(e instanceof ClosedChannelException)
           && !String.valueOf(e.getMessage()).contains("Too many open files")) {
         Fatal.halt("Cannot write an upload", e);
       }

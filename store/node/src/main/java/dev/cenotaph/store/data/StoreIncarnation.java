@@ -1,5 +1,7 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.engines.WorkBudget;
+import java.io.UncheckedIOException;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DiskBudget;
@@ -221,11 +223,23 @@ public final class StoreIncarnation implements OpenData, Closeable {
                         .thenCompose(
                             ready ->
                                 readers.submit(
-                                    budget -> query.run(engine.rows(), narrow(filter), budget),
+                                    budget -> run(query, filter, budget),
                                     wanted))));
   }
 
-  /** Completes once both the gate and {@code leads} allow a call. It waits for no reader. */
+  private <T> T run(Store.Query<T> query, ReadFilter filter, WorkBudget budget) throws IOException {
+try { return query.run(engine.rows(), narrow(filter), budget); } catch (IOException | UncheckedIOException e) {
+context.damage().suspect();
+throw e;
+} }
+
+/** Reads all the rows if something has hinted at damage. On the upkeep thread. */
+public void checkIfDue() throws IOException {
+if (engine.rows().metDamage()) { context.damage().suspect(); }
+if (context.damage().readingIsDue()) { damage(); }
+}
+
+/** Completes once both the gate and {@code leads} allow a call. It waits for no reader. */
   public CompletableFuture<ReadFilter> pass(CompletableFuture<Void> leads) {
     return behindGate(leads, CompletableFuture::completedFuture)
         .thenCompose(filter -> leads.thenApply(confirmed -> filter));

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.replica;
 
+import dev.cenotaph.store.log.Lineage;
 import static dev.cenotaph.store.data.ReplicationWire.failure;
 import static dev.cenotaph.store.data.ReplicationWire.position;
 
@@ -47,6 +48,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   private final Runnable stopListening;
   private volatile ManagedChannel channel;
   private volatile boolean seeding;
+private volatile boolean metDamage;
   private volatile Runnable onTurn = () -> {};
 
   // Guarded by this.
@@ -143,7 +145,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
           }
         },
         new Metadata());
-    call.sendMessage(position(context.identity().shard(), from));
+    call.sendMessage(positionOf(from));
     call.halfClose();
     return new Subscription() {
       @Override
@@ -164,19 +166,21 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     seeding = true;
     try {
       store.requireRoom();
-      Position position = position(context.identity().shard(), from);
-      blocking(
+      Position.Builder asked = positionOf(from).toBuilder();
+if (metDamage || context.damage().found() != null) { asked.addDamaged(context.identity().node()); }
+Position position = asked.build();
+blocking(
           () ->
               FolderTransfer.seed(
                   channel, position, context.data(), store.fencing(), listener::onProgress));
       // In a move, these rows take the place of those that the old node has.
       boolean moving = context.peers().copiesOf(context.identity().shard()).size() > 1;
       String damage =
-          listener.takesDamaged() || (from.offset() == 0 && !moving)
+          listener.takesDamaged() || (from.offset() == 0 && !moving && followsOnlyCopy())
               ? null
               : context.data().dropIncomingIfDamaged(context.identity().store().kind());
-      if (damage == null) {
-        listener.onFetched();
+      metDamage = damage != null;
+if (damage == null) { listener.onFetched();
       } else {
         listener.onDamaged(damage);
       }
@@ -187,8 +191,19 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     }
   }
 
-  @Override
-  public void offer() throws IOException {
+  /** Such a primary's damaged backup may be the best that there is. */
+private boolean followsOnlyCopy() {
+return context.peers().copyCountOf(primaryStore, context.identity().shard()) == 1;
+}
+
+/** By the epoch that wrote its last record. A repair of the primary forgets any empty one since. */
+private Position positionOf(LogMarker from) {
+Lineage lineage = context.data().lineage();
+long epochId = from.offset() > 0 && lineage.includes(from) ? lineage.markAt(from.offset()).getEpochId() : from.logId();
+return position(context.identity().shard(), new LogMarker(epochId, from.offset()));
+}
+
+@Override public void offer() throws IOException {
     List<ManagedChannel> copies = stoppedCopies();
     if (copies.isEmpty()) {
       blocking(new Donor(context, store, channel)::offer);

@@ -51,6 +51,7 @@ public final class Follower {
   private volatile boolean stopped;
   private volatile boolean seeded;
   private volatile boolean givenUp;
+private volatile boolean mendIsDue;
   private volatile boolean refusesSeed;
   private volatile boolean primaryChanged;
   private volatile @Nullable String obstacle;
@@ -135,7 +136,10 @@ public final class Follower {
     }
   }
 
-  /** Cuts short the pause after a failure, which was the former primary's. */
+  /** Has the replica try once to replace its damaged rows, when it next hears from its primary. */
+public void mend() { mendIsDue = true; }
+
+/** Cuts short the pause after a failure, which was the former primary's. */
   public void primaryChanged() {
     primaryChanged = true;
     cutPauseShort();
@@ -282,8 +286,8 @@ public final class Follower {
     public void onPiece(LogPiece piece) {
       whileOpen(
           open -> {
-            storing = true;
-            try {
+            if (mendIsDue) { mendIsDue = false; close(open); seedBecause("Its rows are damaged"); return; }
+storing = true; try {
               receive(piece);
               replayer.room().thenRun(() -> whileOpen(PrimaryLink.Subscription::request));
             } catch (LogDamagedException e) {

@@ -394,16 +394,16 @@ public final class WritableCopy implements NodeRole {
   }
 
   /**
-   * A primary whose rows are damaged first gives way. During a split, the copies hold different
-   * rows.
+   * A primary whose rows are damaged first gives way. While a split is cutting, a parent's rows are what its child is made from, so they stay.
    */
   private void askForSoundRows(@Nullable String primary) throws IOException {
+Portion portion = context.ownership().portion();
     WriteLog log = current.log().log();
     if (log != null
         && primary != null
         && !primary.equals(context.identity().node())
         && !current.isObsolete()
-        && context.ownership().portion().split() == SplitPhase.NOT_SPLITTING) {
+        && (portion.split() != SplitPhase.CUTTING || portion.isChild())) {
       current.mending().step(log, primary);
     }
   }

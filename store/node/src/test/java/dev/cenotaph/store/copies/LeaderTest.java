@@ -1,5 +1,6 @@
 package dev.cenotaph.store.copies;
 
+import dev.cenotaph.store.v1.Echo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,7 +107,9 @@ class LeaderTest {
     answer("c", Progress.newBuilder().setReady(true));
     List<CopyProcess> proposed = leader.propose(stateWith("a", "b"));
 
-    KnownBug.expectedToFail("late-1", () -> assertThat(proposed).isNull());
+    assertThat(proposed).isNull();
+leader.receive(CopyMessage.newBuilder().setEpoch(1).setFrom(process("c")).setEcho(Echo.newBuilder().setRound(1)).build());
+assertThat(leader.propose(stateWith("a", "b"))).contains(process("c"));
   }
 
   private static ShardState stateWith(String... inSync) {

@@ -1,5 +1,9 @@
 package dev.cenotaph.store.data;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.Files;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,7 +21,8 @@ class FolderTransferTest {
   void aBackupThatWritesAreWaitingForDoesNotWaitForTheDisksBudget(@TempDir Path folder)
       throws IOException {
     List<Long> drawn = new ArrayList<>();
-    var receiver = new FolderTransfer.Receiver(folder, drawn::add);
+    var room = new Room(() -> Long.MAX_VALUE);
+var receiver = new FolderTransfer.Receiver(folder, drawn::add, room);
     var piece =
         BackupPiece.newBuilder()
             .setPath("rows")
@@ -27,7 +32,18 @@ class FolderTransferTest {
     assertThat(drawn).isEmpty();
 
     receiver.receive(piece.setMayWait(true).build());
-    assertThat(drawn).containsExactly((long) DiskBudget.STEP_BYTES);
+    room.release();
+assertThat(drawn).containsExactly((long) DiskBudget.STEP_BYTES);
     assertThat(folder.resolve("rows")).hasSize(2L * DiskBudget.STEP_BYTES);
   }
+
+@Test
+void aFolderThatCannotFitIsRefusedAtItsFirstPiece(@TempDir Path from, @TempDir Path to) throws IOException {
+Files.write(from.resolve("rows"), new byte[2 << 20]);
+var receiver = new FolderTransfer.Receiver(to, bytes -> {}, new Room(() -> Room.SPARE_BYTES + (1 << 20)));
+
+assertThatThrownBy(() -> FolderTransfer.send(from, piece -> Io.run(() -> receiver.receive(piece)))).hasMessageContaining("No space left to fetch another copy's rows (2 MiB)");
+
+assertThat(to).isEmptyDirectory();
+}
 }

@@ -40,8 +40,7 @@ class ForwardedValuesTest {
   @BeforeEach
   void open() throws IOException {
     staging =
-        new Staging(
-            dir,
+        new Staging( dir, new DiskRoom(),
             new Ticker() {
               @Override
               public long read() {
