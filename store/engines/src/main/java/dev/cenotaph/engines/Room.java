@@ -59,23 +59,26 @@ public final class Room {
     CLAIMED_BYTES.addAndGet(-bytes.getAndSet(0));
   }
 
-  public static IOException lacking(long needed, String purpose) { return new Lack(needed, purpose); }
+  public static IOException lacking(long needed, String purpose) {
+    return new Lack(needed, purpose);
+  }
 
-/** Work that was not begun, or not finished, for want of room. */
-public static final class Lack extends IOException {
-private static final long serialVersionUID = 1;
+  /** Work that was not begun, or not finished, for want of room. */
+  public static final class Lack extends IOException {
+    private static final long serialVersionUID = 1;
 
-private final long neededBytes;
+    private final long neededBytes;
 
-private Lack(long neededBytes, String purpose) {
-super(String.format(Locale.ROOT, "No space left to %s (%d MiB)", purpose, neededBytes >> 20));
-this.neededBytes = neededBytes;
-}
+    private Lack(long neededBytes, String purpose) {
+      super(String.format(Locale.ROOT, "No space left to %s (%d MiB)", purpose, neededBytes >> 20));
+      this.neededBytes = neededBytes;
+    }
 
-/** Whether the work would still not fit there. */
-public boolean standsIn(Room room) {
-boolean fits = room.claim(neededBytes);
-room.release();
-return !fits;
-} }
+    /** Whether the work would still not fit there. */
+    public boolean standsIn(Room room) {
+      boolean fits = room.claim(neededBytes);
+      room.release();
+      return !fits;
+    }
+  }
 }

@@ -1,12 +1,11 @@
 package dev.cenotaph.engines;
 
-import dev.cenotaph.participant.Throttle;
-import java.util.function.Predicate;
 import com.google.common.io.ByteStreams;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.Limits;
 import java.io.Closeable;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The storage of a built-in store. The write log and the sweep journal make changes durable, so an
@@ -118,15 +118,21 @@ public interface RowEngine extends Closeable {
   RowScan rawScan();
 
   /**
- * Begins to remove the rows of subjects that take no more writes here, on a thread of the caller's
- * own. It gives a scan of whatever may still hold some, in which each row is cheap to remove.
- */
-default RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException { return rawScan(); }
+   * Begins to remove the rows of subjects that take no more writes here, on a thread of the
+   * caller's own. It gives a scan of whatever may still hold some, in which each row is cheap to
+   * remove.
+   */
+  default RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException {
+    return rawScan();
+  }
 
-/** Whether its own work in the background has met a bad block since the last call. */
-default boolean metDamage() { return false; }
+  /** Whether its own work in the background has met a bad block since the last call. */
+  default boolean metDamage() {
+    return false;
+  }
 
-/** Durably rids the engine's files of every row that was removed before the last {@link #flush}
+  /**
+   * Durably rids the engine's files of every row that was removed before the last {@link #flush}
    * and {@link Purge#isFinal stays removed}. It changes no file that a snapshot may share. One runs
    * at a time, and it ends before the engine is closed.
    */

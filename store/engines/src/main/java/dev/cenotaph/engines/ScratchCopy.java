@@ -31,10 +31,10 @@ public final class ScratchCopy implements Closeable {
   }
 
   public static boolean holds(Path path) {
-return OPEN.stream().anyMatch(copy -> path.toAbsolutePath().startsWith(copy.folder));
-}
+    return OPEN.stream().anyMatch(copy -> path.toAbsolutePath().startsWith(copy.folder));
+  }
 
-/** Returns only if the path lies in a scratch copy, and then gives an exception to throw. */
+  /** Returns only if the path lies in a scratch copy, and then gives an exception to throw. */
   public static IOException spoilOrHalt(Path path, String why, Throwable cause) {
     var failure = new IOException(why + ": " + cause.getMessage(), cause);
     for (ScratchCopy copy : OPEN) {

@@ -78,8 +78,6 @@ public final class SegmentSums {
     return true;
   }
 
-  
-
   /** Durably forgets the segments with names up to this one, before they are dropped. */
   public void forgetThrough(long name) throws IOException {
     sums.headMap(name, true).clear();

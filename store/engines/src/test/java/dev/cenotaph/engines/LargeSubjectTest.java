@@ -1,7 +1,5 @@
 package dev.cenotaph.engines;
 
-import dev.cenotaph.participant.Throttle;
-import dev.cenotaph.participant.RowScan;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,24 +66,30 @@ class LargeSubjectTest {
     return random.nextInt(5) == 0 ? "hot" : "k" + random.nextInt(3000);
   }
 
-/** A split removes what such a scan reports in one task of the engine loop. */
-@ParameterizedTest
-@EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
-void sheddingOneRemovesNoMoreInAStepThanWasScanned(StoreKind kind) throws IOException {
-try (RowEngine engine = Engines.of(kind).open(root)) {
-List<Change> changes = new ArrayList<>();
-for (int i = 0; i < 3000; i++) { changes.add(put(++offset, i % 100 == 0 ? "other" : "whale", 1, "k" + i, "text")); }
-engine.apply(changes);
+  /** A split removes what such a scan reports in one task of the engine loop. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
+  void sheddingOneRemovesNoMoreInAStepThanWasScanned(StoreKind kind) throws IOException {
+    try (RowEngine engine = Engines.of(kind).open(root)) {
+      List<Change> changes = new ArrayList<>();
+      for (int i = 0; i < 3000; i++) {
+        changes.add(put(++offset, i % 100 == 0 ? "other" : "whale", 1, "k" + i, "text"));
+      }
+      engine.apply(changes);
 
-RowScan scan = engine.shed("whale"::equals, Throttle.NONE);
-String cursor = "";
-do {
-RowScan.Stretch stretch = scan.scan(cursor, 100);
-assertThat(scan.remove(stretch.rows().stream().filter(row -> row.subject().equals("whale")).toList())).isLessThanOrEqualTo(200);
-cursor = stretch.next();
-} while (!cursor.isEmpty());
+      RowScan scan = engine.shed("whale"::equals, Throttle.NONE);
+      String cursor = "";
+      do {
+        RowScan.Stretch stretch = scan.scan(cursor, 100);
+        assertThat(
+                scan.remove(
+                    stretch.rows().stream().filter(row -> row.subject().equals("whale")).toList()))
+            .isLessThanOrEqualTo(200);
+        cursor = stretch.next();
+      } while (!cursor.isEmpty());
 
-assertThat(engine.verifier().count(everyRowOf("whale"))).containsExactly(0);
-assertThat(engine.verifier().count(everyRowOf("other"))).containsExactly(30);
-} }
+      assertThat(engine.verifier().count(everyRowOf("whale"))).containsExactly(0);
+      assertThat(engine.verifier().count(everyRowOf("other"))).containsExactly(30);
+    }
+  }
 }

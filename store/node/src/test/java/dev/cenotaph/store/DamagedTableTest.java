@@ -1,8 +1,5 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.protocol.v1.StoreShards;
-import dev.cenotaph.protocol.v1.SplitPhase;
-import dev.cenotaph.protocol.v1.ShardState;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.until;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
+import dev.cenotaph.protocol.v1.StoreShards;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -78,27 +78,27 @@ class DamagedTableTest {
   }
 
   @Test
-void soDoesOneWhoseReadMeetsIt() throws Exception {
-assertThatThrownBy(() -> hurt.count("ann")).hasStackTraceContaining("checksum mismatch");
+  void soDoesOneWhoseReadMeetsIt() throws Exception {
+    assertThatThrownBy(() -> hurt.count("ann")).hasStackTraceContaining("checksum mismatch");
 
-awaitMended();
+    awaitMended();
 
-assertThat(hurt.count("ann")).isEqualTo(5);
-}
+    assertThat(hurt.count("ann")).isEqualTo(5);
+  }
 
-@Test
-void soDoesOneThatIsPreparingASplit() throws Exception {
-ShardState.Builder shard = copies.authority.state().toBuilder();
-shard.setVersion(shard.getVersion() + 1000).setSplit(SplitPhase.PREPARING);
-hurt.host().learn(StoreShards.newBuilder().setStore("main").addShards(shard).build());
+  @Test
+  void soDoesOneThatIsPreparingASplit() throws Exception {
+    ShardState.Builder shard = copies.authority.state().toBuilder();
+    shard.setVersion(shard.getVersion() + 1000).setSplit(SplitPhase.PREPARING);
+    hurt.host().learn(StoreShards.newBuilder().setStore("main").addShards(shard).build());
 
-awaitMended();
+    awaitMended();
 
-assertThat(hurt.store().portion().split()).isEqualTo(SplitPhase.PREPARING);
-assertThat(hurt.count("ann")).isEqualTo(5);
-}
+    assertThat(hurt.store().portion().split()).isEqualTo(SplitPhase.PREPARING);
+    assertThat(hurt.count("ann")).isEqualTo(5);
+  }
 
-private void awaitMended() throws Exception {
+  private void awaitMended() throws Exception {
     reopened.get(60, SECONDS);
     hurt.awaitUpkeep();
     copies.awaitInSync(3);

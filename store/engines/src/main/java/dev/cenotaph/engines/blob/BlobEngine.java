@@ -94,9 +94,12 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
-public boolean metDamage() { return index.metDamage(); }
+  public boolean metDamage() {
+    return index.metDamage();
+  }
 
-@Override public RowScan rawScan() {
+  @Override
+  public RowScan rawScan() {
     RowScan scan = index.rawScan();
     return scan.removingBy(rows -> indexedPacks.inTurn(() -> scan.remove(rows)));
   }

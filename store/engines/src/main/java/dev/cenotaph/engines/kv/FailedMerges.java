@@ -8,7 +8,9 @@ import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Status;
 
-/** Notes that a merge has met a bad block. It has left its inputs whole, and will be tried again. */
+/**
+ * Notes that a merge has met a bad block. It has left its inputs whole, and will be tried again.
+ */
 final class FailedMerges extends AbstractEventListener {
   private final AtomicBoolean met = new AtomicBoolean();
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.kv;
 
-import java.util.function.LongSupplier;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 
 /**
  * One row for each subject and key, in RocksDB. An entry's key is made by {@link RowKeys}, and its
@@ -53,9 +53,12 @@ public final class KeyValueEngine implements RowEngine {
   /** Held to change rows, so that a purge which moves values undoes no change. */
   private final Lock turn = new ReentrantLock(true);
 
-  public KeyValueEngine(Path folder) throws IOException { this(folder, folder.toFile()::getUsableSpace); }
+  public KeyValueEngine(Path folder) throws IOException {
+    this(folder, folder.toFile()::getUsableSpace);
+  }
 
-KeyValueEngine(Path folder, LongSupplier freeBytes) throws IOException { this.freeBytes = freeBytes;
+  KeyValueEngine(Path folder, LongSupplier freeBytes) throws IOException {
+    this.freeBytes = freeBytes;
     borrowed = new BorrowedValues(folder);
     rocks = new Rocks(folder, List.of(ROWS));
     rows = rocks.table(ROWS);
@@ -108,9 +111,12 @@ KeyValueEngine(Path folder, LongSupplier freeBytes) throws IOException { this.fr
   }
 
   @Override
-public boolean metDamage() { return rocks.metDamage(); }
+  public boolean metDamage() {
+    return rocks.metDamage();
+  }
 
-@Override public RowScan rawScan() {
+  @Override
+  public RowScan rawScan() {
     RowScan scan = new KeyValueScan(rocks, rows, batch, staging);
     return scan.removingBy(found -> inTurn(() -> scan.remove(found)));
   }
@@ -135,7 +141,9 @@ public boolean metDamage() { return rocks.metDamage(); }
     // Reading the segments in order brings them into the page cache for the reads at random.
     var unused = borrowed.sums.hold();
     var mover = new ValueMover(rocks, rows, staging, borrowed.segments, turn);
-new Room(freeBytes) .use( mover.bytesThrough(last, throttle),
+    new Room(freeBytes)
+        .use(
+            mover.bytesThrough(last, throttle),
             "move values from the write log into the table",
             () -> {
               mover.moveThrough(last, throttle);

@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.kv;
 
-import org.rocksdb.LiveFileMetaData;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.cenotaph.core.DurableFiles;
@@ -20,6 +19,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -82,24 +82,30 @@ public final class Rocks implements AutoCloseable {
       throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
     }
     requireTableFiles();
-tuning.pace.follow(families.stream().map(this::table).toList()); }
+    tuning.pace.follow(families.stream().map(this::table).toList());
+  }
 
-/** RocksDB checks this itself only together with checks that {@link Tuning} turns off. */
-private void requireTableFiles() throws IOException {
-for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
-Path file = folder.resolve(Path.of(table.fileName()).getFileName());
-// A merge may have replaced it since it was listed.
-if (file.toFile().length() != table.size() && isLive(table)) {
-close();
-throw new IOException("Cannot open " + folder + ": " + file + " is missing or cut short");
-} } }
+  /** RocksDB checks this itself only together with checks that {@link Tuning} turns off. */
+  private void requireTableFiles() throws IOException {
+    for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
+      Path file = folder.resolve(Path.of(table.fileName()).getFileName());
+      // A merge may have replaced it since it was listed.
+      if (file.toFile().length() != table.size() && isLive(table)) {
+        close();
+        throw new IOException("Cannot open " + folder + ": " + file + " is missing or cut short");
+      }
+    }
+  }
 
-private boolean isLive(LiveFileMetaData table) {
-return db.getLiveFilesMetaData().stream().anyMatch(now -> now.fileName().equals(table.fileName()));
-}
+  private boolean isLive(LiveFileMetaData table) {
+    return db.getLiveFilesMetaData().stream()
+        .anyMatch(now -> now.fileName().equals(table.fileName()));
+  }
 
-/** See {@link dev.cenotaph.engines.RowEngine#metDamage}. */
-public boolean metDamage() { return tuning.failedMerges.metDamage(); }
+  /** See {@link dev.cenotaph.engines.RowEngine#metDamage}. */
+  public boolean metDamage() {
+    return tuning.failedMerges.metDamage();
+  }
 
   /** The table, for use inside {@link #call}. */
   public Table table(Family family) {
@@ -176,7 +182,8 @@ public boolean metDamage() { return tuning.failedMerges.metDamage(); }
   }
 
   void purge(Purge purge, LongSupplier freeBytes) throws IOException {
-    // A rewrite that meets a bad block has been in vain, and in a scratch copy it fails every write.
+    // A rewrite that meets a bad block has been in vain, and in a scratch copy it fails every
+    // write.
     check();
     call(
         () -> {

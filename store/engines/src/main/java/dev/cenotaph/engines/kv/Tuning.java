@@ -1,7 +1,7 @@
 package dev.cenotaph.engines.kv;
 
-import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.engines.ScratchCopy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -63,7 +63,7 @@ final class Tuning implements AutoCloseable {
 
   final FailedMerges failedMerges = own(new FailedMerges());
 
-final DBOptions database =
+  final DBOptions database =
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
@@ -98,11 +98,14 @@ final DBOptions database =
       own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
 
   Tuning(Path folder) {
-// With these checks, a merge that meets a bad block fails every later write. Without them a failed
-// flush is tried again for ever, but outside a scratch copy FailedWrites ends the process first.
-database.setParanoidChecks(ScratchCopy.holds(folder));
+    // With these checks, a merge that meets a bad block fails every later write. Without them a
+    // failed
+    // flush is tried again for ever, but outside a scratch copy FailedWrites ends the process
+    // first.
+    database.setParanoidChecks(ScratchCopy.holds(folder));
     database.setListeners(
-        List.of(pace, compactor, failedMerges, own(new FailedWrites()), own(new LinkWatch(folder))));
+        List.of(
+            pace, compactor, failedMerges, own(new FailedWrites()), own(new LinkWatch(folder))));
   }
 
   /** The caller closes them. */

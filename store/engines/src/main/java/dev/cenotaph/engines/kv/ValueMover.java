@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.kv;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.participant.Throttle;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import org.rocksdb.RocksDBException;
 
@@ -30,27 +30,43 @@ record ValueMover(Rocks rocks, Table table, Staging staging, BorrowedSegments se
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Move(byte[] key, byte[] stored, ByteString value) {}
 
-private interface Found { void value(byte[] key, byte[] stored, BorrowedValues.Place place) throws IOException; }
+  private interface Found {
+    void value(byte[] key, byte[] stored, BorrowedValues.Place place) throws IOException;
+  }
 
-  /** How much {@link #moveThrough} will write. Overwritten values fill the segments, and cost nothing. */
-long bytesThrough(long segment, Throttle throttle) throws IOException {
-var bytes = new AtomicLong();
-for (byte[] next = {}; next != null; throttle.rest()) {
-byte[] from = next;
-next = rocks.call(() -> find(from, segment, (key, stored, place) -> bytes.addAndGet(key.length + stored.length + place.extent().length()))).orElse(null);
-}
-return bytes.get();
-}
+  /**
+   * How much {@link #moveThrough} will write. Overwritten values fill the segments, and cost
+   * nothing.
+   */
+  long bytesThrough(long segment, Throttle throttle) throws IOException {
+    var bytes = new AtomicLong();
+    for (byte[] next = {}; next != null; throttle.rest()) {
+      byte[] from = next;
+      next =
+          rocks
+              .call(
+                  () ->
+                      find(
+                          from,
+                          segment,
+                          (key, stored, place) ->
+                              bytes.addAndGet(
+                                  key.length + stored.length + place.extent().length())))
+              .orElse(null);
+    }
+    return bytes.get();
+  }
 
-/** Moves every value of the segments with names up to this one. Their rows must not be staged. */
+  /** Moves every value of the segments with names up to this one. Their rows must not be staged. */
   void moveThrough(long segment, Throttle throttle) throws IOException {
     try (Batch batch = rocks.newBatch()) {
       for (byte[] next = {}; next != null; throttle.rest()) {
         byte[] from = next;
         List<Move> moves = new ArrayList<>();
         BorrowedSegments.Reader values = segments.new Reader();
-Found read = (key, stored, place) -> moves.add(new Move(key, stored, place.readWith(values)));
-next = rocks.call(() -> find(from, segment, read)).orElse(null);
+        Found read =
+            (key, stored, place) -> moves.add(new Move(key, stored, place.readWith(values)));
+        next = rocks.call(() -> find(from, segment, read)).orElse(null);
         throttle.wrote(moves.stream().mapToLong(move -> move.value().size()).sum());
         for (int first = 0, end; first < moves.size(); first = end) {
           end = endOfTurn(moves, first);
@@ -61,7 +77,8 @@ next = rocks.call(() -> find(from, segment, read)).orElse(null);
   }
 
   /** Visits one step's values, with no lock held, and gives the key at which the next starts. */
-  private Optional<byte[]> find(byte[] from, long segment, Found found) throws RocksDBException, IOException {
+  private Optional<byte[]> find(byte[] from, long segment, Found found)
+      throws RocksDBException, IOException {
     try (Scanner entries = table.inOrder()) {
       long bytes = 0;
       int rows = 0;

@@ -170,9 +170,12 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-public boolean metDamage() { return rocks.metDamage(); }
+  public boolean metDamage() {
+    return rocks.metDamage();
+  }
 
-@Override public RowScan rawScan() {
+  @Override
+  public RowScan rawScan() {
     return new QueueScan(rocks, tables, dispatcher);
   }
 

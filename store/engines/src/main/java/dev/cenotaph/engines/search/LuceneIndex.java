@@ -1,14 +1,12 @@
 package dev.cenotaph.engines.search;
 
-import org.apache.lucene.util.Bits;
-import dev.cenotaph.participant.Throttle;
-import java.util.function.Predicate;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.WorkBudget;
+import dev.cenotaph.participant.Throttle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
@@ -29,6 +28,7 @@ import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -126,29 +126,42 @@ final class LuceneIndex implements Closeable {
   }
 
   /**
- * Walks each segment in order, and holds no lock meanwhile. A merge can move a document between
- * finding and deleting it, and then it looks again.
- */
-void removeIf(Predicate<Documents.Source> unwanted, Throttle pace) throws IOException {
-for (boolean whole = false; !whole; ) {
-whole = true;
-DirectoryReader reader = acquire();
-try {
-for (LeafReaderContext leaf : reader.leaves()) { whole &= removeFrom(leaf.reader(), unwanted, pace); }
-} finally { reader.decRef(); } } }
+   * Walks each segment in order, and holds no lock meanwhile. A merge can move a document between
+   * finding and deleting it, and then it looks again.
+   */
+  void removeIf(Predicate<Documents.Source> unwanted, Throttle pace) throws IOException {
+    for (boolean whole = false; !whole; ) {
+      whole = true;
+      DirectoryReader reader = acquire();
+      try {
+        for (LeafReaderContext leaf : reader.leaves()) {
+          whole &= removeFrom(leaf.reader(), unwanted, pace);
+        }
+      } finally {
+        reader.decRef();
+      }
+    }
+  }
 
-/** Returns false if the segment has been merged away. */
-private boolean removeFrom(LeafReader segment, Predicate<Documents.Source> unwanted, Throttle pace) throws IOException {
-Bits live = segment.getLiveDocs();
-var sources = new Documents.Sources(segment);
-for (int doc = 0; doc < segment.maxDoc(); doc++) {
-if (doc % WorkBudget.STEP_ROWS == 0) { pace.rest(); }
-if ((live == null || live.get(doc)) && unwanted.test(sources.of(doc)) && !tryDelete(segment, doc)) { return false; }
-}
-return true;
-}
+  /** Returns false if the segment has been merged away. */
+  private boolean removeFrom(
+      LeafReader segment, Predicate<Documents.Source> unwanted, Throttle pace) throws IOException {
+    Bits live = segment.getLiveDocs();
+    var sources = new Documents.Sources(segment);
+    for (int doc = 0; doc < segment.maxDoc(); doc++) {
+      if (doc % WorkBudget.STEP_ROWS == 0) {
+        pace.rest();
+      }
+      if ((live == null || live.get(doc))
+          && unwanted.test(sources.of(doc))
+          && !tryDelete(segment, doc)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-long[] count(List<Selection> selections, WorkBudget budget) throws IOException {
+  long[] count(List<Selection> selections, WorkBudget budget) throws IOException {
     long[] counts = new long[selections.size()];
     DirectoryReader reader = acquire();
     try {

@@ -1,7 +1,5 @@
 package dev.cenotaph.engines.search;
 
-import dev.cenotaph.participant.Throttle;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Streams;
@@ -17,6 +15,7 @@ import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A search cache: rows in a key-value engine, and their words in Lucene. Gets and listings never
@@ -132,15 +132,18 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
-public RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException {
-index.shed(unwanted, pace);
-return rows.rawScan();
-}
+  public RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException {
+    index.shed(unwanted, pace);
+    return rows.rawScan();
+  }
 
-@Override
-public boolean metDamage() { return rows.metDamage(); }
+  @Override
+  public boolean metDamage() {
+    return rows.metDamage();
+  }
 
-@Override public void purge(Purge purge) throws IOException {
+  @Override
+  public void purge(Purge purge) throws IOException {
     rows.purge(purge);
     index.purge(purge);
   }

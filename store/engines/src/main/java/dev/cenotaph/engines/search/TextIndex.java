@@ -1,7 +1,5 @@
 package dev.cenotaph.engines.search;
 
-import dev.cenotaph.participant.Throttle;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -15,6 +13,7 @@ import dev.cenotaph.engines.SharedHeap;
 import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -29,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -192,12 +192,12 @@ final class TextIndex implements Closeable {
   }
 
   /** Removes every document of subjects that get no new ones. */
-void shed(Predicate<String> unwanted, Throttle pace) throws IOException {
-catchUp();
-index.removeIf(row -> unwanted.test(row.subject()), pace);
-}
+  void shed(Predicate<String> unwanted, Throttle pace) throws IOException {
+    catchUp();
+    index.removeIf(row -> unwanted.test(row.subject()), pace);
+  }
 
-void purge(Purge purge) throws IOException {
+  void purge(Purge purge) throws IOException {
     index.purge(purge);
   }
 

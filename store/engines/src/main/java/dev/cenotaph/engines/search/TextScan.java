@@ -1,15 +1,14 @@
 package dev.cenotaph.engines.search;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.ScannedRows;
 import dev.cenotaph.participant.RowScan;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -84,17 +83,24 @@ record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
   private long remove(Row row) throws IOException {
     String group = row.locator().toStringUtf8();
     long[] removed = {0};
-var found = new AtomicBoolean(true);
-while (found.getAndSet(false)) {
-DirectoryReader reader = index.acquire();
-try {
-visit(reader, group, hit -> {
-if (sighting(hit, row.locator()).equals(row)) {
-found.set(true);
-removed[0] += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
-} });
-} finally { reader.decRef(); } }
-return removed[0];
+    var found = new AtomicBoolean(true);
+    while (found.getAndSet(false)) {
+      DirectoryReader reader = index.acquire();
+      try {
+        visit(
+            reader,
+            group,
+            hit -> {
+              if (sighting(hit, row.locator()).equals(row)) {
+                found.set(true);
+                removed[0] += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
+              }
+            });
+      } finally {
+        reader.decRef();
+      }
+    }
+    return removed[0];
   }
 
   private static TermsEnum subjects(DirectoryReader reader) throws IOException {

@@ -1,12 +1,12 @@
 package dev.cenotaph.engines.blob;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.readAll;
 import static dev.cenotaph.engines.Rows.tombstones;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.Io;
@@ -77,19 +77,23 @@ class BorrowingBlobTest extends RowEngineContract {
     }
   }
 
-  /** The log may have synced it only in its journal. A device stands in for it, and cannot be synced. */
-@Test
-void aFlushSyncsTheSegmentThatIsBorrowed() throws IOException {
-try (RowEngine blobs = open(root)) {
-blobs.apply(List.of(ANNS));
-Path pack = MoreFiles.listFiles(root.resolve("packs")).get(0);
-Files.delete(pack);
-Files.createSymbolicLink(pack, Path.of("/dev/null"));
+  /**
+   * The log may have synced it only in its journal. A device stands in for it, and cannot be
+   * synced.
+   */
+  @Test
+  void aFlushSyncsTheSegmentThatIsBorrowed() throws IOException {
+    try (RowEngine blobs = open(root)) {
+      blobs.apply(List.of(ANNS));
+      Path pack = MoreFiles.listFiles(root.resolve("packs")).get(0);
+      Files.delete(pack);
+      Files.createSymbolicLink(pack, Path.of("/dev/null"));
 
-assertThatIOException().isThrownBy(blobs::flush);
-} }
+      assertThatIOException().isThrownBy(blobs::flush);
+    }
+  }
 
-private boolean isInLog(Path pack) {
+  private boolean isInLog(Path pack) {
     return Io.call(() -> Files.isSameFile(pack, MoreFiles.listFiles(writeLog).get(0)));
   }
 }

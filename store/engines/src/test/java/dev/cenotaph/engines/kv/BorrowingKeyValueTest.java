@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.kv;
 
-import dev.cenotaph.engines.Room;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
@@ -17,6 +16,7 @@ import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.EngineFiles;
 import dev.cenotaph.engines.LendingLog;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.participant.Throttle;
@@ -148,17 +148,22 @@ class BorrowingKeyValueTest extends RowEngineContract {
   }
 
   @Test
-void aPurgeNeedsNoRoomForOverwrittenValues() throws IOException {
-try (RowEngine engine = LendingLog.feeding(new KeyValueEngine(root, () -> Room.SPARE_BYTES + 2000), writeLog)) {
-for (int offset = 1; offset <= 200; offset++) { engine.apply(List.of(row(offset, "ann"))); }
+  void aPurgeNeedsNoRoomForOverwrittenValues() throws IOException {
+    try (RowEngine engine =
+        LendingLog.feeding(new KeyValueEngine(root, () -> Room.SPARE_BYTES + 2000), writeLog)) {
+      for (int offset = 1; offset <= 200; offset++) {
+        engine.apply(List.of(row(offset, "ann")));
+      }
 
-engine.purge(purge(Throttle.NONE));
+      engine.purge(purge(Throttle.NONE));
 
-assertThat(borrowed()).isEmpty();
-assertThat(everyRow(engine)).containsExactly(row(200, "ann"));
-} }
+      assertThat(borrowed()).isEmpty();
+      assertThat(everyRow(engine)).containsExactly(row(200, "ann"));
+    }
+  }
 
-@Test void overwrittenValuesCannotFillTheDisk() throws IOException {
+  @Test
+  void overwrittenValuesCannotFillTheDisk() throws IOException {
     try (RowEngine engine = open(root)) {
       Change.Put last = null;
       for (int offset = 1; offset <= 400; offset++) {

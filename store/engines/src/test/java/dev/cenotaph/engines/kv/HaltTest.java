@@ -4,13 +4,11 @@ import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.tombstones;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.ScratchCopy;
@@ -92,22 +90,30 @@ class HaltTest {
       assertThatThrownBy(() -> rocks.call(merge)).hasMessageContaining("checksum mismatch");
 
       writeEntry(rocks, family);
-rocks.flush();
-assertThat(rocks.metDamage()).isTrue();
-assertThatThrownBy(rocks::check).hasMessageContaining("checksum mismatch");
+      rocks.flush();
+      assertThat(rocks.metDamage()).isTrue();
+      assertThatThrownBy(rocks::check).hasMessageContaining("checksum mismatch");
     }
   }
 
   @Test
-void aTableThatHasLostAFileDoesNotOpen(@TempDir Path folder) throws Exception {
-var family = new Rocks.Family("rows", Rocks.Layout.STAGED);
-try (var rocks = new Rocks(folder, List.of(family))) { writeEntry(rocks, family); rocks.flush(); }
-for (Path file : FileTrees.walk(folder)) { if (file.toString().endsWith(".sst")) { Files.delete(file); } }
+  void aTableThatHasLostAFileDoesNotOpen(@TempDir Path folder) throws Exception {
+    var family = new Rocks.Family("rows", Rocks.Layout.STAGED);
+    try (var rocks = new Rocks(folder, List.of(family))) {
+      writeEntry(rocks, family);
+      rocks.flush();
+    }
+    for (Path file : FileTrees.walk(folder)) {
+      if (file.toString().endsWith(".sst")) {
+        Files.delete(file);
+      }
+    }
 
-assertThatThrownBy(() -> new Rocks(folder, List.of(family))).hasMessageContaining("Cannot open");
-}
+    assertThatThrownBy(() -> new Rocks(folder, List.of(family)))
+        .hasMessageContaining("Cannot open");
+  }
 
-private static void writeEntry(Rocks rocks, Rocks.Family family) throws IOException {
+  private static void writeEntry(Rocks rocks, Rocks.Family family) throws IOException {
     rocks.call(
         () -> {
           try (Batch batch = rocks.newBatch()) {

@@ -155,8 +155,9 @@ final class UploadCall implements StreamObserver<Mutation> {
               action.run();
             }
           } catch (Upload.NoRoom e) {
-turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(e.getMessage())));
-} catch (IOException | RuntimeException e) {
+            turnAway(
+                Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(e.getMessage())));
+          } catch (IOException | RuntimeException e) {
             client.onError(Failure.status(e));
             end();
           }

@@ -99,7 +99,10 @@ record WriteRoutes(Requests requests) {
           throw Failure.problem(requests.turnAway(requests.tooLarge()));
         }
       }
-      return upload.finish(); } catch (Upload.NoRoom e) { throw overloaded(e); }
+      return upload.finish();
+    } catch (Upload.NoRoom e) {
+      throw overloaded(e);
+    }
   }
 
   private void awaitRoom(Context context) {
@@ -107,11 +110,16 @@ record WriteRoutes(Requests requests) {
     try {
       Bodies.awaitRoom(
           context, Math.min(declared < 0 ? Long.MAX_VALUE : declared, UploadCall.HELD_BYTES));
-    } catch (OverloadedException e) { throw overloaded(e); } }
+    } catch (OverloadedException e) {
+      throw overloaded(e);
+    }
+  }
 
-private Problem overloaded(Exception why) {
-return Failure.problem(requests.turnAway(Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(why.getMessage()))));
-}
+  private Problem overloaded(Exception why) {
+    return Failure.problem(
+        requests.turnAway(
+            Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(why.getMessage()))));
+  }
 
   private static Named named(Context context) {
     return new Named(

@@ -31,7 +31,7 @@ final class FollowerState {
   private long syncNanos;
   private long progressedNanos;
   private boolean connected;
-private long roundToEcho = -1;
+  private long roundToEcho = -1;
   private long heardNanos;
   private long lastWithoutAuthorityNanos;
 
@@ -71,7 +71,9 @@ private long roundToEcho = -1;
   }
 
   void progressed(CopyProcess from, Progress progress, long nowNanos) {
-    if (!is(from)) { roundToEcho = -1; process = from;
+    if (!is(from)) {
+      roundToEcho = -1;
+      process = from;
       synced = -1;
       round = -1;
     }
@@ -105,12 +107,19 @@ private long roundToEcho = -1;
   }
 
   private void heard(long nowNanos) {
-    heardNanos = nowNanos; connected = round >= roundToEcho; }
+    heardNanos = nowNanos;
+    connected = round >= roundToEcho;
+  }
 
-  boolean isConnected() { return connected; }
+  boolean isConnected() {
+    return connected;
+  }
 
-/** Its last answers may yet come by another connection, so only one to this round counts. */
-void disconnected(long nextRound) { connected = false; roundToEcho = nextRound; }
+  /** Its last answers may yet come by another connection, so only one to this round counts. */
+  void disconnected(long nextRound) {
+    connected = false;
+    roundToEcho = nextRound;
+  }
 
   /** Does not count a time in which the primary itself stood still. */
   void excuse(long nanos) {

@@ -371,7 +371,10 @@ final class Leader {
 
   synchronized void disconnected(String node) {
     Follower follower = followers.get(node);
-    if (follower != null && follower.state().isConnected()) { follower.state().disconnected(reads.renumber()); beat(true); }
+    if (follower != null && follower.state().isConnected()) {
+      follower.state().disconnected(reads.renumber());
+      beat(true);
+    }
   }
 
   synchronized void excuse(long nanos) {

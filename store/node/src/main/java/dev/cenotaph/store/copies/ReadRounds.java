@@ -40,9 +40,11 @@ final class ReadRounds {
   }
 
   /** Numbers a round that no earlier heartbeat had. The caller must then send it. */
-long renumber() { return ++sent; }
+  long renumber() {
+    return ++sent;
+  }
 
-CompletableFuture<Void> join() {
+  CompletableFuture<Void> join() {
     if (next == null) {
       next = new CompletableFuture<>();
     }

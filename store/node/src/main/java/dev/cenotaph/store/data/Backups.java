@@ -1,7 +1,5 @@
 package dev.cenotaph.store.data;
 
-import org.slf4j.LoggerFactory;
-import dev.cenotaph.engines.Room;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
@@ -13,6 +11,7 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -36,6 +35,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A copy's backups, in numbered folders. One is built under another name and renamed when it is
@@ -369,7 +369,9 @@ public final class Backups implements BackupCatalog {
     try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
-      if (use == Use.RESTORE_ONLY_COPY) { unshareDraft(); }
+      if (use == Use.RESTORE_ONLY_COPY) {
+        unshareDraft();
+      }
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
       FolderOwner.label(draft(), layout);
@@ -392,14 +394,23 @@ public final class Backups implements BackupCatalog {
   }
 
   /** Without a backup the log would grow until it filled the disk, so a shared one is better. */
-private void unshareDraft() throws IOException {
-try {
-DiskRoom.forWorkIn(root).use(Folders.bytes(draft()), "give a backup its own files", () -> Folders.unshare(draft()));
-} catch (Room.Lack e) {
-LoggerFactory.getLogger(Backups.class).error("{} in {}. It shares the data's, so one bad block can spoil both", e.getMessage(), root);
-} }
+  private void unshareDraft() throws IOException {
+    try {
+      DiskRoom.forWorkIn(root)
+          .use(
+              Folders.bytes(draft()),
+              "give a backup its own files",
+              () -> Folders.unshare(draft()));
+    } catch (Room.Lack e) {
+      LoggerFactory.getLogger(Backups.class)
+          .error(
+              "{} in {}. It shares the data's, so one bad block can spoil both",
+              e.getMessage(),
+              root);
+    }
+  }
 
-/** A folder that stayed without being listed would escape every scrub and certificate. */
+  /** A folder that stayed without being listed would escape every scrub and certificate. */
   private Backup publish(Path folder) throws IOException {
     try {
       DurableFiles.rename(draft(), folder);
@@ -448,7 +459,8 @@ LoggerFactory.getLogger(Backups.class).error("{} in {}. It shares the data's, so
   private static long fill(Path copy, Backup old, Edit edit) throws IOException {
     try {
       DurableFiles.createFolder(copy);
-      DiskRoom.forWorkIn(copy).use(old.bytes(), "scrub a backup", () -> Folders.copy(old.data(), copy));
+      DiskRoom.forWorkIn(copy)
+          .use(old.bytes(), "scrub a backup", () -> Folders.copy(old.data(), copy));
       edit.apply(copy);
       Folders.sync(copy);
       return Folders.bytes(copy);

@@ -46,28 +46,39 @@ public final class DiskRoom {
     return seemsFull(layout.data()) ? layout.data() : null;
   }
 
-  /** Says whether a client's bytes fit on a folder's disk beside the reserve, and counts them if so. */
-public boolean take(Path folder, long bytes) {
-AtomicLong room = roomBytes(folder);
-if (room.addAndGet(-bytes) >= allOwedBytes.get()) { return true; }
-room.addAndGet(bytes);
-return false;
-}
+  /**
+   * Says whether a client's bytes fit on a folder's disk beside the reserve, and counts them if so.
+   */
+  public boolean take(Path folder, long bytes) {
+    AtomicLong room = roomBytes(folder);
+    if (room.addAndGet(-bytes) >= allOwedBytes.get()) {
+      return true;
+    }
+    room.addAndGet(bytes);
+    return false;
+  }
 
-/** The room that background work may claim in a folder. It stops at the reserve. */
-public static Room forWorkIn(Path folder) { return new Room(() -> roomIn(folder)); }
+  /** The room that background work may claim in a folder. It stops at the reserve. */
+  public static Room forWorkIn(Path folder) {
+    return new Room(() -> roomIn(folder));
+  }
 
-private boolean seemsFull(Path folder) { return roomBytes(folder).get() < allOwedBytes.get(); }
+  private boolean seemsFull(Path folder) {
+    return roomBytes(folder).get() < allOwedBytes.get();
+  }
 
-private AtomicLong roomBytes(Path folder) {
-Object device = devices.computeIfAbsent(folder, DiskRoom::deviceOf);
-if (device == null) { return new AtomicLong(Long.MAX_VALUE); }
-Look last = looks.get(device);
-if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
-last = new Look(new AtomicLong(roomIn(folder)), System.nanoTime());
-looks.put(device, last);
-}
-return last.roomBytes(); }
+  private AtomicLong roomBytes(Path folder) {
+    Object device = devices.computeIfAbsent(folder, DiskRoom::deviceOf);
+    if (device == null) {
+      return new AtomicLong(Long.MAX_VALUE);
+    }
+    Look last = looks.get(device);
+    if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
+      last = new Look(new AtomicLong(roomIn(folder)), System.nanoTime());
+      looks.put(device, last);
+    }
+    return last.roomBytes();
+  }
 
   /** Null for a folder that is not there. */
   private static @Nullable Object deviceOf(Path folder) {

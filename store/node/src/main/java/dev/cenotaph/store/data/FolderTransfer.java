@@ -1,6 +1,5 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.engines.Room;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -10,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
@@ -38,8 +38,10 @@ public final class FolderTransfer {
   public static void send(Path root, Consumer<BackupPiece> out) throws IOException {
     for (Path path : FileTrees.walk(root)) {
       var piece = BackupPiece.newBuilder().setPath(root.relativize(path).toString());
-      if (path.equals(root)) { piece.setFolderBytes(Folders.bytes(root)); }
-if (Files.isDirectory(path)) {
+      if (path.equals(root)) {
+        piece.setFolderBytes(Folders.bytes(root));
+      }
+      if (Files.isDirectory(path)) {
         out.accept(piece.setFolder(true).build());
       } else {
         sendFile(path, bytes -> out.accept(piece.setBytes(bytes).build()));
@@ -78,7 +80,8 @@ if (Files.isDirectory(path)) {
       throws IOException {
     // A shard is short of a copy meanwhile, so this may take all that the disk spares.
     Room room = DiskRoom.forWorkIn(data.root());
-try (var unused = DiskBudget.node().owe(() -> 0.5)) { var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw, room);
+    try (var unused = DiskBudget.node().owe(() -> 0.5)) {
+      var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw, room);
       for (BackupPiece piece = pieces.next(); piece != null; piece = pieces.next()) {
         awaitFences(own, piece.getFencePosition());
         receiver.receive(piece);
@@ -86,7 +89,11 @@ try (var unused = DiskBudget.node().owe(() -> 0.5)) { var receiver = new Receive
       }
     } catch (IOException | RuntimeException e) {
       // No sweep or purge would reach the rows of half a backup.
-      data.tidy(); throw e; } finally { room.release(); }
+      data.tidy();
+      throw e;
+    } finally {
+      room.release();
+    }
   }
 
   /** The same, for a primary's backup. */
@@ -119,11 +126,12 @@ try (var unused = DiskBudget.node().owe(() -> 0.5)) { var receiver = new Receive
     private final LongConsumer budget;
     private final Set<Path> unsynced = new HashSet<>();
     private final Room room;
-private long unsyncedBytes;
-private long totalBytes;
-private long receivedBytes;
+    private long unsyncedBytes;
+    private long totalBytes;
+    private long receivedBytes;
 
-    Receiver(Path root, LongConsumer budget, Room room) { this.room = room;
+    Receiver(Path root, LongConsumer budget, Room room) {
+      this.room = room;
       this.budget = budget;
       this.root = root.normalize();
     }
@@ -134,7 +142,7 @@ private long receivedBytes;
         throw new IOException("The other node sent a path outside its backup");
       }
       claimRest(piece);
-if (piece.getFolder()) {
+      if (piece.getFolder()) {
         Files.createDirectories(path);
         return;
       }
@@ -149,13 +157,18 @@ if (piece.getFolder()) {
         }
         Folders.sync(unsynced);
         unsynced.clear();
-        unsyncedBytes = 0; } }
+        unsyncedBytes = 0;
+      }
+    }
 
-/** So a folder that cannot fit fails at its first piece. */
-private void claimRest(BackupPiece piece) throws IOException {
-totalBytes = Math.max(totalBytes + piece.getFolderBytes(), receivedBytes + piece.getBytes().size());
-if (!room.claim(totalBytes - receivedBytes)) { throw Room.lacking(totalBytes, "fetch another copy's rows"); }
-receivedBytes += piece.getBytes().size();
-}
+    /** So a folder that cannot fit fails at its first piece. */
+    private void claimRest(BackupPiece piece) throws IOException {
+      totalBytes =
+          Math.max(totalBytes + piece.getFolderBytes(), receivedBytes + piece.getBytes().size());
+      if (!room.claim(totalBytes - receivedBytes)) {
+        throw Room.lacking(totalBytes, "fetch another copy's rows");
+      }
+      receivedBytes += piece.getBytes().size();
+    }
   }
 }

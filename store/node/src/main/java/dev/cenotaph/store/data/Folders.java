@@ -6,7 +6,6 @@ import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.engines.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -69,7 +68,7 @@ public final class Folders {
 
   /** Durably gives each file that has another name bytes of its own. */
   static void unshare(Path folder) throws IOException {
-    
+
     List<Path> paths = FileTrees.walk(folder);
     for (Path file : paths) {
       if (Files.isRegularFile(file, NOFOLLOW_LINKS)

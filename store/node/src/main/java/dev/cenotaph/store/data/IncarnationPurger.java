@@ -1,6 +1,5 @@
 package dev.cenotaph.store.data;
 
-import java.util.concurrent.CompletionException;
 import com.google.common.io.Files;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** Purges one incarnation's engine, and the files that feed it. */
@@ -72,20 +72,26 @@ final class IncarnationPurger implements Purger {
    * their bytes. A purge of erased rows may run between its steps.
    */
   void dropOthers(Portion portion, Executor engineLoop, Throttle pace) throws IOException {
-    try { removeOthers(portion, engineLoop, pace); } catch (IOException | CompletionException e) {
-context.damage().suspect();
-throw e;
-}
-synchronized (this) { purge(purged(), portion.others(), pace); engine.holdOnly(portion.modulus()); }
-}
+    try {
+      removeOthers(portion, engineLoop, pace);
+    } catch (IOException | CompletionException e) {
+      context.damage().suspect();
+      throw e;
+    }
+    synchronized (this) {
+      purge(purged(), portion.others(), pace);
+      engine.holdOnly(portion.modulus());
+    }
+  }
 
-private void removeOthers(Portion portion, Executor engineLoop, Throttle pace) throws IOException {
-RowScan scan;
-synchronized (this) {
-checkRunning();
-scan = engine.rows().shed(subject -> !portion.owns(subject), pace.after(this::checkRunning));
-}
-String cursor = "";
+  private void removeOthers(Portion portion, Executor engineLoop, Throttle pace)
+      throws IOException {
+    RowScan scan;
+    synchronized (this) {
+      checkRunning();
+      scan = engine.rows().shed(subject -> !portion.owns(subject), pace.after(this::checkRunning));
+    }
+    String cursor = "";
     do {
       pace.rest();
       synchronized (this) {

@@ -221,10 +221,12 @@ public final class Peers {
   }
 
   public int copyCountOf(String storeName, int shard) {
-return state(storeName, shard).map(ShardState::getCopiesCount).orElseGet(() -> config.cluster().store(storeName).copies());
-}
+    return state(storeName, shard)
+        .map(ShardState::getCopiesCount)
+        .orElseGet(() -> config.cluster().store(storeName).copies());
+  }
 
-/** On a replica's node, takes the authority's word on the shard that it follows. */
+  /** On a replica's node, takes the authority's word on the shard that it follows. */
   public void heardThatPrimaryServes(int shard) {
     primaryServedAtNanos.put(shard, System.nanoTime());
   }

@@ -33,7 +33,7 @@ public final class RowDamage {
   private volatile @Nullable String found;
   private volatile long restsUntilNanos = System.nanoTime();
   private volatile boolean suspected;
-private volatile @Nullable String hindrance;
+  private volatile @Nullable String hindrance;
 
   /** Reads all the rows, and says how they are damaged, if they are. */
   @Nullable String read(RowEngine rows) throws IOException {
@@ -52,8 +52,10 @@ private volatile @Nullable String hindrance;
     long now = System.nanoTime();
     restsUntilNanos = now + Math.max(LEAST_REST_NANOS, RESTS_PER_READING * (now - startNanos));
     found = damage;
-if (damage == null) { hindrance = null; }
-return damage;
+    if (damage == null) {
+      hindrance = null;
+    }
+    return damage;
   }
 
   private static @Nullable String readOnce(RowEngine rows) throws IOException {
@@ -84,9 +86,11 @@ return damage;
   }
 
   /** Adds to the alert why the copy does not mend itself. */
-public void cannotMend(String why) { hindrance = why; }
+  public void cannotMend(String why) {
+    hindrance = why;
+  }
 
-/** Says that work on the rows has failed, perhaps for damage. */
+  /** Says that work on the rows has failed, perhaps for damage. */
   void suspect() {
     suspected = true;
   }
@@ -103,7 +107,10 @@ public void cannotMend(String why) { hindrance = why; }
                 StoreFault.newBuilder()
                     .setKind(StoreFault.Kind.DAMAGED_ROWS)
                     .setName("shard " + shard)
-                    .setDetail(hindrance == null ? advice(Ascii.truncate(damage, 250, "...")) : "This copy's rows are damaged, and it cannot mend them. " + hindrance)
+                    .setDetail(
+                        hindrance == null
+                            ? advice(Ascii.truncate(damage, 250, "..."))
+                            : "This copy's rows are damaged, and it cannot mend them. " + hindrance)
                     .build());
   }
 

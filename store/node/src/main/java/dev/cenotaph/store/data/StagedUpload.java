@@ -1,11 +1,9 @@
 package dev.cenotaph.store.data;
 
-import org.slf4j.LoggerFactory;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.BulkFiles;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
@@ -17,6 +15,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Gathers a value in memory while it fits in a log frame, and in a side file after that. */
 public final class StagedUpload implements Upload, Staging.Open {
@@ -51,7 +50,7 @@ public final class StagedUpload implements Upload, Staging.Open {
     small = small.concat(piece);
     if (size > Limits.VALUE_BYTES) {
       staging.claim(small.size());
-file = staging.onDisk(this::spill);
+      file = staging.onDisk(this::spill);
       small = ByteString.EMPTY;
     }
     return true;
@@ -121,10 +120,14 @@ file = staging.onDisk(this::spill);
   public synchronized void close() {
     staging.closed(this);
     if (file != null) {
-      try { file.close(); } catch (IOException e) {
-LoggerFactory.getLogger(StagedUpload.class).warn("Cannot close a discarded value: {}", e.toString());
-}
-file = null; Staging.discard(path);
+      try {
+        file.close();
+      } catch (IOException e) {
+        LoggerFactory.getLogger(StagedUpload.class)
+            .warn("Cannot close a discarded value: {}", e.toString());
+      }
+      file = null;
+      Staging.discard(path);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.store.Upload;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -10,6 +9,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.Upload;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
@@ -25,15 +25,18 @@ import org.slf4j.LoggerFactory;
 /** Large values that the gate has yet to admit. A sealed one's name ends in its CRC-32C. */
 public final class Staging {
   private final Path folder;
-private final DiskRoom room;
+  private final DiskRoom room;
   private final Set<Open> open = ConcurrentHashMap.newKeySet();
   private final Map<Thread, Long> writingSinceNanos = new ConcurrentHashMap<>();
   private final ForwardedValues forwarded;
 
   /** Opens the folder, and removes what an earlier process left there. */
-  public Staging(Path folder, DiskRoom room) throws IOException { this(folder, room, Ticker.systemTicker()); }
+  public Staging(Path folder, DiskRoom room) throws IOException {
+    this(folder, room, Ticker.systemTicker());
+  }
 
-  Staging(Path folder, DiskRoom room, Ticker clock) throws IOException { this.room = room;
+  Staging(Path folder, DiskRoom room, Ticker clock) throws IOException {
+    this.room = room;
     this.folder = folder;
     forwarded = new ForwardedValues(this, clock);
     DurableFiles.createFolder(folder);
@@ -72,9 +75,14 @@ private final DiskRoom room;
   }
 
   /** Throws unless so many more bytes fit beside the disk's reserve. */
-void claim(long bytes) throws Upload.NoRoom { if (!room.take(folder, bytes)) { throw new Upload.NoRoom(folder); } }
+  void claim(long bytes) throws Upload.NoRoom {
+    if (!room.take(folder, bytes)) {
+      throw new Upload.NoRoom(folder);
+    }
+  }
 
-/** Runs an upload's write or sync. The log is on the same disk, so a failure ends the process as
+  /**
+   * Runs an upload's write or sync. The log is on the same disk, so a failure ends the process as
    * the log's own would, unless it is no fault of the disk.
    */
   <T> T onDisk(Io.Call<T> step) throws IOException {
@@ -82,8 +90,10 @@ void claim(long bytes) throws Upload.NoRoom { if (!room.take(folder, bytes)) { t
     try {
       return step.call();
     } catch (IOException e) {
-      if (String.valueOf(e.getMessage()).contains("No space left")) { throw new Upload.NoRoom(folder); }
-if (!(e instanceof ClosedChannelException)
+      if (String.valueOf(e.getMessage()).contains("No space left")) {
+        throw new Upload.NoRoom(folder);
+      }
+      if (!(e instanceof ClosedChannelException)
           && !String.valueOf(e.getMessage()).contains("Too many open files")) {
         Fatal.halt("Cannot write an upload", e);
       }

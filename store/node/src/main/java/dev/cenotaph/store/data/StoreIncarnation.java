@@ -1,7 +1,5 @@
 package dev.cenotaph.store.data;
 
-import dev.cenotaph.engines.WorkBudget;
-import java.io.UncheckedIOException;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DiskBudget;
@@ -13,6 +11,7 @@ import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
@@ -30,6 +29,7 @@ import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.split.Portion;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -222,24 +222,29 @@ public final class StoreIncarnation implements OpenData, Closeable {
                         .caughtUp()
                         .thenCompose(
                             ready ->
-                                readers.submit(
-                                    budget -> run(query, filter, budget),
-                                    wanted))));
+                                readers.submit(budget -> run(query, filter, budget), wanted))));
   }
 
   private <T> T run(Store.Query<T> query, ReadFilter filter, WorkBudget budget) throws IOException {
-try { return query.run(engine.rows(), narrow(filter), budget); } catch (IOException | UncheckedIOException e) {
-context.damage().suspect();
-throw e;
-} }
+    try {
+      return query.run(engine.rows(), narrow(filter), budget);
+    } catch (IOException | UncheckedIOException e) {
+      context.damage().suspect();
+      throw e;
+    }
+  }
 
-/** Reads all the rows if something has hinted at damage. On the upkeep thread. */
-public void checkIfDue() throws IOException {
-if (engine.rows().metDamage()) { context.damage().suspect(); }
-if (context.damage().readingIsDue()) { damage(); }
-}
+  /** Reads all the rows if something has hinted at damage. On the upkeep thread. */
+  public void checkIfDue() throws IOException {
+    if (engine.rows().metDamage()) {
+      context.damage().suspect();
+    }
+    if (context.damage().readingIsDue()) {
+      damage();
+    }
+  }
 
-/** Completes once both the gate and {@code leads} allow a call. It waits for no reader. */
+  /** Completes once both the gate and {@code leads} allow a call. It waits for no reader. */
   public CompletableFuture<ReadFilter> pass(CompletableFuture<Void> leads) {
     return behindGate(leads, CompletableFuture::completedFuture)
         .thenCompose(filter -> leads.thenApply(confirmed -> filter));

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.replica;
 
-import dev.cenotaph.store.log.Lineage;
 import static dev.cenotaph.store.data.ReplicationWire.failure;
 import static dev.cenotaph.store.data.ReplicationWire.position;
 
@@ -14,6 +13,7 @@ import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.replication.PrimaryLink;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.LogPiece;
@@ -48,7 +48,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   private final Runnable stopListening;
   private volatile ManagedChannel channel;
   private volatile boolean seeding;
-private volatile boolean metDamage;
+  private volatile boolean metDamage;
   private volatile Runnable onTurn = () -> {};
 
   // Guarded by this.
@@ -167,9 +167,11 @@ private volatile boolean metDamage;
     try {
       store.requireRoom();
       Position.Builder asked = positionOf(from).toBuilder();
-if (metDamage || context.damage().found() != null) { asked.addDamaged(context.identity().node()); }
-Position position = asked.build();
-blocking(
+      if (metDamage || context.damage().found() != null) {
+        asked.addDamaged(context.identity().node());
+      }
+      Position position = asked.build();
+      blocking(
           () ->
               FolderTransfer.seed(
                   channel, position, context.data(), store.fencing(), listener::onProgress));
@@ -180,7 +182,8 @@ blocking(
               ? null
               : context.data().dropIncomingIfDamaged(context.identity().store().kind());
       metDamage = damage != null;
-if (damage == null) { listener.onFetched();
+      if (damage == null) {
+        listener.onFetched();
       } else {
         listener.onDamaged(damage);
       }
@@ -192,18 +195,24 @@ if (damage == null) { listener.onFetched();
   }
 
   /** Such a primary's damaged backup may be the best that there is. */
-private boolean followsOnlyCopy() {
-return context.peers().copyCountOf(primaryStore, context.identity().shard()) == 1;
-}
+  private boolean followsOnlyCopy() {
+    return context.peers().copyCountOf(primaryStore, context.identity().shard()) == 1;
+  }
 
-/** By the epoch that wrote its last record. A repair of the primary forgets any empty one since. */
-private Position positionOf(LogMarker from) {
-Lineage lineage = context.data().lineage();
-long epochId = from.offset() > 0 && lineage.includes(from) ? lineage.markAt(from.offset()).getEpochId() : from.logId();
-return position(context.identity().shard(), new LogMarker(epochId, from.offset()));
-}
+  /**
+   * By the epoch that wrote its last record. A repair of the primary forgets any empty one since.
+   */
+  private Position positionOf(LogMarker from) {
+    Lineage lineage = context.data().lineage();
+    long epochId =
+        from.offset() > 0 && lineage.includes(from)
+            ? lineage.markAt(from.offset()).getEpochId()
+            : from.logId();
+    return position(context.identity().shard(), new LogMarker(epochId, from.offset()));
+  }
 
-@Override public void offer() throws IOException {
+  @Override
+  public void offer() throws IOException {
     List<ManagedChannel> copies = stoppedCopies();
     if (copies.isEmpty()) {
       blocking(new Donor(context, store, channel)::offer);

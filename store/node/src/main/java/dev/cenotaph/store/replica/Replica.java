@@ -38,14 +38,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica implements NodeRole {
   /** Each attempt costs the primary a backup, and the replica follows nothing meanwhile. */
-private static final Duration BETWEEN_MENDINGS = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_MENDINGS = Duration.ofSeconds(30);
 
-private final CopyContext context;
+  private final CopyContext context;
   private final ServedMark served;
   private volatile ReplicaIncarnation current;
   private volatile long ledSinceNanos = System.nanoTime();
   private long mendAtNanos = System.nanoTime();
-private boolean hindered;
+  private boolean hindered;
   private long hinderedSinceNanos;
 
   public Replica(CopyContext context) throws IOException {
@@ -136,20 +136,24 @@ private boolean hindered;
   public void maintain() throws IOException {
     if (current.follower().seeded()) {
       swapInSeed();
-if (context.damage().found() != null) { current.store().damage(); } }
-mendIfDue();
-current.tidy();
+      if (context.damage().found() != null) {
+        current.store().damage();
+      }
+    }
+    mendIfDue();
+    current.tidy();
     served.maintain(current.store(), current.follower());
     watchFollowing();
   }
 
   private void mendIfDue() {
-if (context.damage().found() != null && System.nanoTime() - mendAtNanos >= 0) {
-mendAtNanos = System.nanoTime() + BETWEEN_MENDINGS.toNanos();
-current.follower().mend();
-} }
+    if (context.damage().found() != null && System.nanoTime() - mendAtNanos >= 0) {
+      mendAtNanos = System.nanoTime() + BETWEEN_MENDINGS.toNanos();
+      current.follower().mend();
+    }
+  }
 
-/** A fetch of a backup raises no alert however long it takes, and clears none until it ends. */
+  /** A fetch of a backup raises no alert however long it takes, and clears none until it ends. */
   private void watchFollowing() {
     long now = System.nanoTime();
     if (!current.link().primaryIsUp()) {

@@ -51,7 +51,7 @@ public final class Follower {
   private volatile boolean stopped;
   private volatile boolean seeded;
   private volatile boolean givenUp;
-private volatile boolean mendIsDue;
+  private volatile boolean mendIsDue;
   private volatile boolean refusesSeed;
   private volatile boolean primaryChanged;
   private volatile @Nullable String obstacle;
@@ -137,9 +137,11 @@ private volatile boolean mendIsDue;
   }
 
   /** Has the replica try once to replace its damaged rows, when it next hears from its primary. */
-public void mend() { mendIsDue = true; }
+  public void mend() {
+    mendIsDue = true;
+  }
 
-/** Cuts short the pause after a failure, which was the former primary's. */
+  /** Cuts short the pause after a failure, which was the former primary's. */
   public void primaryChanged() {
     primaryChanged = true;
     cutPauseShort();
@@ -286,8 +288,14 @@ public void mend() { mendIsDue = true; }
     public void onPiece(LogPiece piece) {
       whileOpen(
           open -> {
-            if (mendIsDue) { mendIsDue = false; close(open); seedBecause("Its rows are damaged"); return; }
-storing = true; try {
+            if (mendIsDue) {
+              mendIsDue = false;
+              close(open);
+              seedBecause("Its rows are damaged");
+              return;
+            }
+            storing = true;
+            try {
               receive(piece);
               replayer.room().thenRun(() -> whileOpen(PrimaryLink.Subscription::request));
             } catch (LogDamagedException e) {

@@ -45,7 +45,9 @@ public interface PrimaryLink {
   Subscription follow(LogMarker from, Receiver receiver);
 
   /**
-   * Fetches a backup that goes further than the position. It must be sound, unless it replaces no rows and comes from an only copy, or the listener {@link SeedListener#takesDamaged}. It may hold up the loop meanwhile.
+   * Fetches a backup that goes further than the position. It must be sound, unless it replaces no
+   * rows and comes from an only copy, or the listener {@link SeedListener#takesDamaged}. It may
+   * hold up the loop meanwhile.
    */
   void seed(LogMarker from, SeedListener listener);
 

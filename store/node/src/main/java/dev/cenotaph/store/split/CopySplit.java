@@ -1,7 +1,5 @@
 package dev.cenotaph.store.split;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.DoubleSupplier;
 import static dev.cenotaph.protocol.v1.SplitPhase.CUTTING;
 import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
 import static dev.cenotaph.protocol.v1.SplitPhase.PREPARING;
@@ -35,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,7 @@ public final class CopySplit implements AutoCloseable {
   private static final long REPEAT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final double CLEANING_SHARE = 0.5;
-private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final CopyContext context;
   private final NodeRole role;
@@ -232,16 +232,20 @@ private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
   }
 
   /** A cleaning rests only while the copy has writes to protect. */
-private static DoubleSupplier cleaningShare(StoreIncarnation store) {
-var lastOffset = new AtomicLong(-1);
-var lastWriteNanos = new AtomicLong();
-return () -> {
-long offset = store.applier().offset();
-if (lastOffset.getAndSet(offset) != offset) { lastWriteNanos.set(System.nanoTime()); }
-return System.nanoTime() - lastWriteNanos.get() < IDLE_AFTER_NANOS ? CLEANING_SHARE : 1;
-}; }
+  private static DoubleSupplier cleaningShare(StoreIncarnation store) {
+    var lastOffset = new AtomicLong(-1);
+    var lastWriteNanos = new AtomicLong();
+    return () -> {
+      long offset = store.applier().offset();
+      if (lastOffset.getAndSet(offset) != offset) {
+        lastWriteNanos.set(System.nanoTime());
+      }
+      return System.nanoTime() - lastWriteNanos.get() < IDLE_AFTER_NANOS ? CLEANING_SHARE : 1;
+    };
+  }
 
-/** After a restore these may be the last of a child's rows, which its repair will need. A copy
+  /**
+   * After a restore these may be the last of a child's rows, which its repair will need. A copy
    * that began empty reopens no split, and has only what another copy has had.
    */
   private boolean mayDropRows(Situation now) {

@@ -84,7 +84,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             long checkedMs = spent.elapsed().toMillis();
             // A copy gets a new one, which leaves it the least log to catch up on.
             // So does a replica that has met damage, since taking one reads all the rows.
-if (toCopy || from.getDamagedCount() > 0 || !canSeed(context, primary, marker(from))) {
+            if (toCopy || from.getDamagedCount() > 0 || !canSeed(context, primary, marker(from))) {
               backUp(context, primary, toCopy);
             }
             long backedUpMs = spent.elapsed().toMillis();

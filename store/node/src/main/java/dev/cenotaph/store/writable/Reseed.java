@@ -1,11 +1,11 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.store.data.DiskRoom;
-import dev.cenotaph.engines.Room;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DiskRoom;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Lineage;
@@ -36,9 +36,9 @@ final class Reseed implements AutoCloseable {
   private static final Duration RETRY = Duration.ofSeconds(5);
 
   /** By then the primary's rows may have shrunk. */
-private static final long LACK_LASTS_NANOS = Duration.ofMinutes(5).toNanos();
+  private static final long LACK_LASTS_NANOS = Duration.ofMinutes(5).toNanos();
 
-/** A primary repeats its greeting ten times a second. */
+  /** A primary repeats its greeting ten times a second. */
   private static final long REQUEST_LASTS_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** {@code kept} is null if the log is to be replaced too. */
@@ -65,9 +65,9 @@ private static final long LACK_LASTS_NANOS = Duration.ofMinutes(5).toNanos();
   private final Set<String> damaged = new HashSet<>();
 
   private Room.@Nullable Lack lack;
-private long lackNanos;
+  private long lackNanos;
 
-private volatile @Nullable Request request;
+  private volatile @Nullable Request request;
   private volatile @Nullable Fetch fetching;
   private volatile @Nullable Request failed;
   private volatile @Nullable String refusal;
@@ -142,8 +142,13 @@ private volatile @Nullable Request request;
         throw new IOException(refusal);
       }
       // Each attempt costs the primary a backup, so a lack is first looked at again here.
-if (lack != null && loop.nanos() - lackNanos < LACK_LASTS_NANOS && lack.standsIn(DiskRoom.forWorkIn(context.layout().data()))) { throw lack; }
-KeptLog kept = wanted.kept(); if (kept != null) {
+      if (lack != null
+          && loop.nanos() - lackNanos < LACK_LASTS_NANOS
+          && lack.standsIn(DiskRoom.forWorkIn(context.layout().data()))) {
+        throw lack;
+      }
+      KeptLog kept = wanted.kept();
+      if (kept != null) {
         // Damaged rows would be fetched in vain, again and again.
         new OtherCopies(context).backUp(primary, kept.needed());
       }
@@ -166,15 +171,18 @@ KeptLog kept = wanted.kept(); if (kept != null) {
       if (damage != null) {
         throw new IOException("Its backup is damaged too: " + damage);
       }
-      refusal = null; fetched = wanted;
+      refusal = null;
+      fetched = wanted;
     } catch (IOException | StatusRuntimeException e) {
       LOG.warn("Cannot fetch a backup from {}: {}", primary, e.toString());
       if (wanted.kept() == null && Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
         damaged.add(primary);
         refusal = primary + " sends it no backup. " + Status.fromThrowable(e).getDescription();
       }
-      if (e instanceof Room.Lack found && !found.equals(lack)) { noteLack(found); }
-failed = new Request(primary, wanted.lineage(), wanted.kept(), System.nanoTime());
+      if (e instanceof Room.Lack found && !found.equals(lack)) {
+        noteLack(found);
+      }
+      failed = new Request(primary, wanted.lineage(), wanted.kept(), System.nanoTime());
       busy.set(false);
     } finally {
       keepOnlyFrom(null);
@@ -182,13 +190,13 @@ failed = new Request(primary, wanted.lineage(), wanted.kept(), System.nanoTime()
   }
 
   private void noteLack(Room.Lack found) {
-lack = found;
-lackNanos = loop.nanos();
-refusal = "It must be rebuilt. " + found.getMessage();
-context.damage().cannotMend(found.getMessage() + " in " + context.layout().data());
-}
+    lack = found;
+    lackNanos = loop.nanos();
+    refusal = "It must be rebuilt. " + found.getMessage();
+    context.damage().cannotMend(found.getMessage() + " in " + context.layout().data());
+  }
 
-/** The backup, if it has arrived and is still wanted. On the upkeep thread. */
+  /** The backup, if it has arrived and is still wanted. On the upkeep thread. */
   @Nullable Seed ready() throws IOException {
     Request last = request;
     Request served = fetched;

@@ -394,10 +394,11 @@ public final class WritableCopy implements NodeRole {
   }
 
   /**
-   * A primary whose rows are damaged first gives way. While a split is cutting, a parent's rows are what its child is made from, so they stay.
+   * A primary whose rows are damaged first gives way. While a split is cutting, a parent's rows are
+   * what its child is made from, so they stay.
    */
   private void askForSoundRows(@Nullable String primary) throws IOException {
-Portion portion = context.ownership().portion();
+    Portion portion = context.ownership().portion();
     WriteLog log = current.log().log();
     if (log != null
         && primary != null

@@ -1,10 +1,8 @@
 package dev.cenotaph.store.copies;
 
-import dev.cenotaph.store.v1.Echo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -15,6 +13,7 @@ import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.LogSizes;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.Echo;
 import dev.cenotaph.store.v1.Progress;
 import dev.cenotaph.store.writable.Acks;
 import java.io.IOException;
@@ -108,8 +107,13 @@ class LeaderTest {
     List<CopyProcess> proposed = leader.propose(stateWith("a", "b"));
 
     assertThat(proposed).isNull();
-leader.receive(CopyMessage.newBuilder().setEpoch(1).setFrom(process("c")).setEcho(Echo.newBuilder().setRound(1)).build());
-assertThat(leader.propose(stateWith("a", "b"))).contains(process("c"));
+    leader.receive(
+        CopyMessage.newBuilder()
+            .setEpoch(1)
+            .setFrom(process("c"))
+            .setEcho(Echo.newBuilder().setRound(1))
+            .build());
+    assertThat(leader.propose(stateWith("a", "b"))).contains(process("c"));
   }
 
   private static ShardState stateWith(String... inSync) {

@@ -40,7 +40,9 @@ class ForwardedValuesTest {
   @BeforeEach
   void open() throws IOException {
     staging =
-        new Staging( dir, new DiskRoom(),
+        new Staging(
+            dir,
+            new DiskRoom(),
             new Ticker() {
               @Override
               public long read() {
