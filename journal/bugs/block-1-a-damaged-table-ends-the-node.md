@@ -1,6 +1,6 @@
 # block-1: a bad block in a RocksDB table ends the node, again after each start
 
-A copy now mends itself if a purge or a sweep meets the block. The bug is still open if one of RocksDB's own merges meets it first.
+A copy now mends itself if a purge, a sweep or a merge meets the block.
 
 **Seen** on real processes. One bit was flipped in the only table file of a stopped follower of a key-value store with three copies, and a purge followed its start.
 The node exited within 7 s of each of three starts, and raised no `damaged_rows`. The other two copies took every write. With its data folder moved away it came back in sync, with all 50 rows of the damaged block.
@@ -24,9 +24,12 @@ The first idea was to skip the last checkpoint in `replace`. It was not built, b
 **Cost.** A purge reads its tables once more, and that reading is neither paced nor stopped by a clean stop, like a backup's. This was not timed.
 A purge that fails, as for lack of room, is tried again after 5 s, and reads the tables each time.
 
-## What is open
+## A merge
 
-A merge that RocksDB begins by itself has no such check, and is due again after each start. To mend that, a copy would have to note the damage before it exits, and then start with its merges off. Nobody has shown this case on a running node.
-Neither an only copy nor the other engines that use RocksDB were tried, though they share both fixes.
+RocksDB's `paranoid_checks` decide whether a merge that meets corruption fails every later write. They are now off. The merge still verifies each block and fails, its inputs stay whole, and RocksDB tries it again. `FailedMerges` notes that, and the copy has its rows checked and mends them.
 
-**Test.** `HaltTest.aTableTakesWritesAfterAMergeMeetsABadBlock` is expected to fail.
+Two other things went with that option. A start no longer noticed a missing table file, so `Rocks` checks that itself. And a failed flush is no longer final. `FailedWrites` ends the process on one, except in a scratch copy, which therefore keeps the checks.
+
+An only copy repeats the failing merge until it is restored. A bad block that one of Lucene's merges meets was not tried.
+
+**Test.** `HaltTest.aTableTakesWritesAfterAMergeMeetsABadBlock`, which was expected to fail, and `aTableThatHasLostAFileDoesNotOpen`.

@@ -7,6 +7,8 @@ The follower then counts as keeping up until it has been silent for a second.
 
 **Effect.** If the primary stops in that second, the shard waits for its return, even once the follower has started again. Nothing is lost.
 
-**Why it is open.** A connection also closes while its process lives, so a later answer must be able to bring the follower back. Counting only an answer to a heartbeat that was sent after the close should tell the two apart. That was not tried.
+**Fix.** A connection also closes while its process lives, so a later answer must be able to bring the follower back. When one closes, the primary numbers a new round of heartbeats. That process counts as connected again only once it has echoed this round.
 
-**Test.** `LeaderTest.aStoppedFollowersLateAnswerDoesNotBringItBack` is expected to fail.
+**Cost.** One more heartbeat at each close.
+
+**Test.** `LeaderTest.aStoppedFollowersLateAnswerDoesNotBringItBack`, which was expected to fail.

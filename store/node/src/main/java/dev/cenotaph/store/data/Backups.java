@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
+private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
 
   /** The disk's budget is lifted once a backup's writing, or a checkpoint, has taken this long. */
   static final Duration LONGEST_FLUSH = Duration.ofSeconds(40);
@@ -274,8 +275,10 @@ public final class Backups implements BackupCatalog {
         newest.isPresent()
             ? newest.get().entry().takenAtMs()
             : Math.min(changedAtMs(root), changedAtMs(FolderOwner.fileIn(layout)));
-    return sinceMs + every.toMillis() <= clock.millis();
-  }
+    return sinceMs + every.toMillis() <= clock.millis() || (sinceMs < Long.MAX_VALUE && isYetToCome(sinceMs)); }
+
+/** Such a date came from a clock that was ahead, so the true one may be long past. */
+private boolean isYetToCome(long dateMs) { return setAsideClock.isAheadOfBoth(dateMs - CLOCK_SLACK.toMillis()); }
 
   private static long changedAtMs(Path path) throws IOException {
     return Files.exists(path) ? Files.getLastModifiedTime(path).toMillis() : Long.MAX_VALUE;
@@ -499,7 +502,7 @@ public final class Backups implements BackupCatalog {
   private synchronized boolean hasExpired(Backup backup) {
     return setAsideAtMs.containsKey(backup.folder())
         ? setAsideClock.hasPassed(expiryOf(backup))
-        : expiryOf(backup) <= clock.millis();
+        : expiryOf(backup) <= clock.millis() || isYetToCome(backup.entry().takenAtMs());
   }
 
   private synchronized List<Backup> due() {

@@ -31,7 +31,9 @@ final class SetAsideClock {
     return other != null && epochMs <= Math.min(own.millis(), other.nowMs());
   }
 
-  /** The later of the two, from which a retention is to be counted. */
+  boolean isAheadOfBoth(long epochMs) { return authority != null && epochMs > latestMs(); }
+
+/** The later of the two, from which a retention is to be counted. */
   long latestMs() {
     Reading other = authority;
     return other == null ? own.millis() : Math.max(own.millis(), other.nowMs());

@@ -69,6 +69,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final CheckedShard shard;
   private final StoreIncarnation store;
   private final Acks acks;
+private final KeyClock keyClock = KeyClock.system();
   private final Map<GroupCommit, Repeats> repeats = new MapMaker().weakKeys().makeMap();
   private final GrpcCopyLink link;
   private final Reseed reseed;
@@ -111,7 +112,8 @@ final class CopyIncarnation implements CopyHost, Closeable {
     answers =
         new HeardAnswers(
             control, () -> cleared().thenCompose(cleared -> store.fencing().commitsHeard()));
-    acks = new Acks(context.ownership(), store::subjectsOfJobs);
+    store.fencing().authorityTime().thenAccept(keyClock::heardAuthority);
+acks = new Acks(context.ownership(), store::subjectsOfJobs);
     link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
     mending = new Mending(context, reseed);
@@ -351,7 +353,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   /** The table of one epoch's writer, which lasts as long as that does. */
   Repeats repeats(GroupCommit writer) {
     return repeats.computeIfAbsent(
-        writer, first -> new Repeats(store::storedWrites, context.ownership()));
+        writer, first -> new Repeats(store::storedWrites, context.ownership(), keyClock));
   }
 
   Mending mending() {

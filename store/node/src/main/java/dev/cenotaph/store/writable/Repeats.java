@@ -87,6 +87,7 @@ public final class Repeats {
 
   private final Supplier<StoredWrites> logged;
   private final Ownership ownership;
+private final KeyClock clock;
   private final SenderNames names = new SenderNames();
   private boolean warned;
 
@@ -94,7 +95,9 @@ public final class Repeats {
    * @param applied gives a copy of the engine's table. It is first asked when the gate admits a
    *     write, by which time the engine must hold all of the earlier epochs.
    */
-  public Repeats(Supplier<StoredWrites> applied, Ownership ownership) {
+  public Repeats(Supplier<StoredWrites> applied, Ownership ownership) { this(applied, ownership, KeyClock.system()); }
+
+Repeats(Supplier<StoredWrites> applied, Ownership ownership, KeyClock clock) { this.clock = clock;
     logged = Suppliers.memoize(applied::get);
     this.ownership = ownership;
   }
@@ -257,7 +260,7 @@ public final class Repeats {
     return switch (verdict) {
       case NEW, STORED -> null;
       case KEY_REUSED -> KEY_REUSED;
-      case KEY_TOO_OLD -> KEY_TOO_OLD.toBuilder().setNowMs(System.currentTimeMillis()).build();
+      case KEY_TOO_OLD -> KEY_TOO_OLD.toBuilder().setNowMs(clock.nowMs()).build();
       case KEY_UNDATED -> KEY_UNDATED;
       case NO_ROOM -> table.needsMoreHeap() ? TOO_LITTLE_HEAP : NO_ROOM;
       case FORGOTTEN, OVERTAKEN -> TOO_LATE;
@@ -288,7 +291,7 @@ public final class Repeats {
         if (table.mayHaveForgottenKey(Long.MAX_VALUE)) {
           return Verdict.KEY_UNDATED;
         }
-      } else if (table.mayHaveForgottenKey(System.currentTimeMillis() - date.getAsLong())) {
+      } else if (table.mayHaveForgottenKey(clock.ageMs(date.getAsLong()))) {
         return Verdict.KEY_TOO_OLD;
       }
     }
