@@ -204,7 +204,7 @@ class PurgeTest {
   }
 
   @Test
-  void deletesTheRemainsOfALostLogOnlyOnceTheLossIsAccepted() throws Exception {
+  void leavesErasedBytesOfALostLogOnlyInAFolderThatCertificatesList() throws Exception {
     try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
       node.replicas = List.of();
       node.serve(NO_TRIMMING);
@@ -216,9 +216,11 @@ class PurgeTest {
       node.awaitLoss();
       assertThatThrownBy(() -> node.purgeSwept(Throttle.NONE)).isInstanceOf(IOException.class);
 
-      node.store().acceptLoss(RepairOptions.NONE).get();
-      node.awaitServing();
-      node.purge(Throttle.NONE);
+      Path remains = Path.of(node.store().acceptLoss(RepairOptions.NONE).get().setAside());
+node.awaitServing(); node.purge(Throttle.NONE);
+
+assertThat(node.custody().backups().backups()).filteredOn(listed -> remains.endsWith(listed.id())).singleElement().matches(listed -> listed.purged().isEmpty());
+TestNode.delete(remains);
 
       assertThat(residue(node)).isEmpty();
       assertThat(node.keysOf("bob")).isEqualTo(keys(0, 5));
