@@ -167,7 +167,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     try {
       store.requireRoom();
       Position.Builder asked = positionOf(from).toBuilder();
-      if (metDamage || context.damage().found() != null) {
+      if (!listener.takesDamaged() && (metDamage || context.damage().found() != null)) {
         asked.addDamaged(context.identity().node());
       }
       Position position = asked.build();
