@@ -158,25 +158,27 @@ class BackupsTest {
   }
 
   @Test
-void backupsThatAFastClockHasDatedAreReplacedOnceItIsPutRight() throws Exception {
-try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
-node.serve(NO_TRIMMING);
-Path older = Path.of(node.store().backup().get().path());
-node.store().backup().get();
-node.close();
-InstantSource right = InstantSource.offset(InstantSource.system(), Duration.ofDays(-365));
-var backups = new Backups(node.config().cluster().store("main"), node.layout(), right);
+  void backupsThatAFastClockHasDatedAreReplacedOnceItIsPutRight() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.serve(NO_TRIMMING);
+      Path older = Path.of(node.store().backup().get().path());
+      node.store().backup().get();
+      node.close();
+      InstantSource right = InstantSource.offset(InstantSource.system(), Duration.ofDays(-365));
+      var backups = new Backups(node.config().cluster().store("main"), node.layout(), right);
 
-backups.heardTime(System.currentTimeMillis());
-assertThat(backups.anotherIsDue()).as("by one slow clock").isFalse();
+      backups.heardTime(System.currentTimeMillis());
+      assertThat(backups.anotherIsDue()).as("by one slow clock").isFalse();
 
-backups.heardTime(right.millis());
-backups.prune();
-assertThat(backups.anotherIsDue()).isTrue();
-assertThat(older).doesNotExist();
-} }
+      backups.heardTime(right.millis());
+      backups.prune();
+      assertThat(backups.anotherIsDue()).isTrue();
+      assertThat(older).doesNotExist();
+    }
+  }
 
-@Test void aFirstBackupThatWasCutShortIsStillDue() throws Exception {
+  @Test
+  void aFirstBackupThatWasCutShortIsStillDue() throws Exception {
     try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
       node.serve(NO_TRIMMING);
       node.close();

@@ -114,9 +114,10 @@ class DiskIdentityTest {
     node.put("ann", 5, 6);
     node.close();
     delete(node.layout().data());
-    copy(dir.resolve("old"), node.layout().writes()); node.record.reachable = true;
-// The members have lost their marks too, so only the spool knows.
-node.record.committed = List.of();
+    copy(dir.resolve("old"), node.layout().writes());
+    node.record.reachable = true;
+    // The members have lost their marks too, so only the spool knows.
+    node.record.committed = List.of();
 
     node.start(NO_TRIMMING);
     Callable<String> verdict =

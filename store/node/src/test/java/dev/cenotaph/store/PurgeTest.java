@@ -217,10 +217,14 @@ class PurgeTest {
       assertThatThrownBy(() -> node.purgeSwept(Throttle.NONE)).isInstanceOf(IOException.class);
 
       Path remains = Path.of(node.store().acceptLoss(RepairOptions.NONE).get().setAside());
-node.awaitServing(); node.purge(Throttle.NONE);
+      node.awaitServing();
+      node.purge(Throttle.NONE);
 
-assertThat(node.custody().backups().backups()).filteredOn(listed -> remains.endsWith(listed.id())).singleElement().matches(listed -> listed.purged().isEmpty());
-TestNode.delete(remains);
+      assertThat(node.custody().backups().backups())
+          .filteredOn(listed -> remains.endsWith(listed.id()))
+          .singleElement()
+          .matches(listed -> listed.purged().isEmpty());
+      TestNode.delete(remains);
 
       assertThat(residue(node)).isEmpty();
       assertThat(node.keysOf("bob")).isEqualTo(keys(0, 5));

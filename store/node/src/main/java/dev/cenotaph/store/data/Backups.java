@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
-private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
+  private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
 
   /** The disk's budget is lifted once a backup's writing, or a checkpoint, has taken this long. */
   static final Duration LONGEST_FLUSH = Duration.ofSeconds(40);
@@ -275,10 +275,14 @@ private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
         newest.isPresent()
             ? newest.get().entry().takenAtMs()
             : Math.min(changedAtMs(root), changedAtMs(FolderOwner.fileIn(layout)));
-    return sinceMs + every.toMillis() <= clock.millis() || (sinceMs < Long.MAX_VALUE && isYetToCome(sinceMs)); }
+    return sinceMs + every.toMillis() <= clock.millis()
+        || (sinceMs < Long.MAX_VALUE && isYetToCome(sinceMs));
+  }
 
-/** Such a date came from a clock that was ahead, so the true one may be long past. */
-private boolean isYetToCome(long dateMs) { return setAsideClock.isAheadOfBoth(dateMs - CLOCK_SLACK.toMillis()); }
+  /** Such a date came from a clock that was ahead, so the true one may be long past. */
+  private boolean isYetToCome(long dateMs) {
+    return setAsideClock.isAheadOfBoth(dateMs - CLOCK_SLACK.toMillis());
+  }
 
   private static long changedAtMs(Path path) throws IOException {
     return Files.exists(path) ? Files.getLastModifiedTime(path).toMillis() : Long.MAX_VALUE;

@@ -31,9 +31,11 @@ final class SetAsideClock {
     return other != null && epochMs <= Math.min(own.millis(), other.nowMs());
   }
 
-  boolean isAheadOfBoth(long epochMs) { return authority != null && epochMs > latestMs(); }
+  boolean isAheadOfBoth(long epochMs) {
+    return authority != null && epochMs > latestMs();
+  }
 
-/** The later of the two, from which a retention is to be counted. */
+  /** The later of the two, from which a retention is to be counted. */
   long latestMs() {
     Reading other = authority;
     return other == null ? own.millis() : Math.max(own.millis(), other.nowMs());

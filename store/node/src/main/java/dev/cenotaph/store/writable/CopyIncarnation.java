@@ -69,7 +69,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final CheckedShard shard;
   private final StoreIncarnation store;
   private final Acks acks;
-private final KeyClock keyClock = KeyClock.system();
+  private final KeyClock keyClock = KeyClock.system();
   private final Map<GroupCommit, Repeats> repeats = new MapMaker().weakKeys().makeMap();
   private final GrpcCopyLink link;
   private final Reseed reseed;
@@ -113,7 +113,7 @@ private final KeyClock keyClock = KeyClock.system();
         new HeardAnswers(
             control, () -> cleared().thenCompose(cleared -> store.fencing().commitsHeard()));
     store.fencing().authorityTime().thenAccept(keyClock::heardAuthority);
-acks = new Acks(context.ownership(), store::subjectsOfJobs);
+    acks = new Acks(context.ownership(), store::subjectsOfJobs);
     link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
     mending = new Mending(context, reseed);

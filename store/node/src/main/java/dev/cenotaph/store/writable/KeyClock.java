@@ -1,14 +1,14 @@
 package dev.cenotaph.store.writable;
 
 import com.google.common.base.Ticker;
+import com.google.common.primitives.Longs;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
-import com.google.common.primitives.Longs;
 
 /**
  * The time of day against which idempotency keys' dates are judged. It is the middle one of three
- * clocks, so no single one that is wrong decides: the node's, the authority's, and the callers',
- * as the latest date so far shows it. Thread-safe.
+ * clocks, so no single one that is wrong decides: the node's, the authority's, and the callers', as
+ * the latest date so far shows it. Thread-safe.
  */
 final class KeyClock {
   private static final long UNHEARD = Long.MIN_VALUE;

@@ -87,7 +87,7 @@ public final class Repeats {
 
   private final Supplier<StoredWrites> logged;
   private final Ownership ownership;
-private final KeyClock clock;
+  private final KeyClock clock;
   private final SenderNames names = new SenderNames();
   private boolean warned;
 
@@ -95,9 +95,12 @@ private final KeyClock clock;
    * @param applied gives a copy of the engine's table. It is first asked when the gate admits a
    *     write, by which time the engine must hold all of the earlier epochs.
    */
-  public Repeats(Supplier<StoredWrites> applied, Ownership ownership) { this(applied, ownership, KeyClock.system()); }
+  public Repeats(Supplier<StoredWrites> applied, Ownership ownership) {
+    this(applied, ownership, KeyClock.system());
+  }
 
-Repeats(Supplier<StoredWrites> applied, Ownership ownership, KeyClock clock) { this.clock = clock;
+  Repeats(Supplier<StoredWrites> applied, Ownership ownership, KeyClock clock) {
+    this.clock = clock;
     logged = Suppliers.memoize(applied::get);
     this.ownership = ownership;
   }

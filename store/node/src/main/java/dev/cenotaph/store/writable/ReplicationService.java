@@ -82,9 +82,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
               primary.seedCheck().giveWayIfDamaged(caller, from.getDamagedList());
             }
             if (!toCopy && from.getDamagedCount() > 0 && context.damage().isFresh()) {
-throw new IOException("Its primary's rows are damaged too");
-}
-long checkedMs = spent.elapsed().toMillis();
+              throw new IOException("Its primary's rows are damaged too");
+            }
+            long checkedMs = spent.elapsed().toMillis();
             // A copy gets a new one, which leaves it the least log to catch up on.
             // So does a replica that has met damage, since taking one reads all the rows.
             if (toCopy || from.getDamagedCount() > 0 || !canSeed(context, primary, marker(from))) {
