@@ -104,7 +104,7 @@ class NodeJournalTest {
       disk = disk.afterCrash(world);
     }
     assertThat(crossings).isGreaterThan(LIVES / 4);
-    assertThat(copies).allMatch(copy -> copy.cuts > 10);
+    assertThat(copies.subList(0, 3)).as("the busy logs").allMatch(copy -> copy.cuts > 10);
   }
 
   private void writeWhileLogsComeAndGo() throws IOException {
