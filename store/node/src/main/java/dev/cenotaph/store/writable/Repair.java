@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
@@ -132,23 +133,20 @@ final class Repair {
       return null;
     }
     LogMarker base = best.equals(own) ? primary.store().applied() : data.incomingMarker();
-    Supplier<Path> ready =
-        Suppliers.memoize(
-            () -> {
-              if (best.equals(own)) {
-                Io.run(() -> primary.store().snapshot(data.prepare(), base));
-              }
-              return data.incoming();
-            });
+    var isReady = new AtomicBoolean(!best.equals(own));
+Io.Action getReady = () -> {
+if (!isReady.getAndSet(true)) { primary.store().snapshot(data.prepare(), base); }
+};
     var sum =
         new LogRemains(List.of(), lineageOfBest(), base)
-            .plus(context.layout().writeLog(), ready::get, context, fences);
+            .plus(context.layout().writeLog(), getReady, context, fences);
     for (Holding other : further) {
-      Path scratch = ready.get().resolve("other-log");
+      getReady.run();
+Path scratch = data.incoming().resolve("other-log");
       sum =
           sum.plus(
               Salvage.fetchLog(context, other.node(), scratch, fences),
-              ready::get,
+              getReady,
               context,
               fences);
       Folders.delete(scratch);
