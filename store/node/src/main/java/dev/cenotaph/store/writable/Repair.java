@@ -1,9 +1,7 @@
 package dev.cenotaph.store.writable;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Suppliers;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -31,7 +29,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -134,21 +132,21 @@ final class Repair {
     }
     LogMarker base = best.equals(own) ? primary.store().applied() : data.incomingMarker();
     var isReady = new AtomicBoolean(!best.equals(own));
-Io.Action getReady = () -> {
-if (!isReady.getAndSet(true)) { primary.store().snapshot(data.prepare(), base); }
-};
+    Io.Action getReady =
+        () -> {
+          if (!isReady.getAndSet(true)) {
+            primary.store().snapshot(data.prepare(), base);
+          }
+        };
     var sum =
         new LogRemains(List.of(), lineageOfBest(), base)
             .plus(context.layout().writeLog(), getReady, context, fences);
     for (Holding other : further) {
       getReady.run();
-Path scratch = data.incoming().resolve("other-log");
+      Path scratch = data.incoming().resolve("other-log");
       sum =
           sum.plus(
-              Salvage.fetchLog(context, other.node(), scratch, fences),
-              getReady,
-              context,
-              fences);
+              Salvage.fetchLog(context, other.node(), scratch, fences), getReady, context, fences);
       Folders.delete(scratch);
     }
     return sum.added().isEmpty() ? null : sum;
