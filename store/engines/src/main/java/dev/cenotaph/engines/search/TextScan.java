@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.ScannedRows;
 import dev.cenotaph.participant.RowScan;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -82,10 +82,9 @@ record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
    */
   private long remove(Row row) throws IOException {
     String group = row.locator().toStringUtf8();
-    long removed = 0;
-    List<Hit> hits = new ArrayList<>();
-    do {
-      hits.clear();
+    long[] removed = {0};
+    var found = new AtomicBoolean(true);
+    while (found.getAndSet(false)) {
       DirectoryReader reader = index.acquire();
       try {
         visit(
@@ -93,17 +92,15 @@ record TextScan(TextIndex text, LuceneIndex index) implements RowScan {
             group,
             hit -> {
               if (sighting(hit, row.locator()).equals(row)) {
-                hits.add(hit);
+                found.set(true);
+                removed[0] += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
               }
             });
-        for (Hit hit : hits) {
-          removed += index.tryDelete(hit.segment(), hit.doc()) ? 1 : 0;
-        }
       } finally {
         reader.decRef();
       }
-    } while (!hits.isEmpty());
-    return removed;
+    }
+    return removed[0];
   }
 
   private static TermsEnum subjects(DirectoryReader reader) throws IOException {

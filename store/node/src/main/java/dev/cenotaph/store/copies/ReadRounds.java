@@ -39,6 +39,11 @@ final class ReadRounds {
     return sent;
   }
 
+  /** Numbers a round that no earlier heartbeat had. The caller must then send it. */
+  long renumber() {
+    return ++sent;
+  }
+
   CompletableFuture<Void> join() {
     if (next == null) {
       next = new CompletableFuture<>();

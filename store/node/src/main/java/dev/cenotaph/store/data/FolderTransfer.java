@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.store.v1.BackupPiece;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
@@ -37,6 +38,9 @@ public final class FolderTransfer {
   public static void send(Path root, Consumer<BackupPiece> out) throws IOException {
     for (Path path : FileTrees.walk(root)) {
       var piece = BackupPiece.newBuilder().setPath(root.relativize(path).toString());
+      if (path.equals(root)) {
+        piece.setFolderBytes(Folders.bytes(root));
+      }
       if (Files.isDirectory(path)) {
         out.accept(piece.setFolder(true).build());
       } else {
@@ -75,8 +79,9 @@ public final class FolderTransfer {
   public static void fetch(Pieces pieces, DataFolder data, Fencing own, Runnable progress)
       throws IOException {
     // A shard is short of a copy meanwhile, so this may take all that the disk spares.
+    Room room = DiskRoom.forWorkIn(data.root());
     try (var unused = DiskBudget.node().owe(() -> 0.5)) {
-      var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw);
+      var receiver = new Receiver(data.prepare(), DiskBudget.node()::draw, room);
       for (BackupPiece piece = pieces.next(); piece != null; piece = pieces.next()) {
         awaitFences(own, piece.getFencePosition());
         receiver.receive(piece);
@@ -86,6 +91,8 @@ public final class FolderTransfer {
       // No sweep or purge would reach the rows of half a backup.
       data.tidy();
       throw e;
+    } finally {
+      room.release();
     }
   }
 
@@ -118,9 +125,13 @@ public final class FolderTransfer {
     private final Path root;
     private final LongConsumer budget;
     private final Set<Path> unsynced = new HashSet<>();
+    private final Room room;
     private long unsyncedBytes;
+    private long totalBytes;
+    private long receivedBytes;
 
-    Receiver(Path root, LongConsumer budget) {
+    Receiver(Path root, LongConsumer budget, Room room) {
+      this.room = room;
       this.budget = budget;
       this.root = root.normalize();
     }
@@ -130,6 +141,7 @@ public final class FolderTransfer {
       if (!path.startsWith(root)) {
         throw new IOException("The other node sent a path outside its backup");
       }
+      claimRest(piece);
       if (piece.getFolder()) {
         Files.createDirectories(path);
         return;
@@ -147,6 +159,16 @@ public final class FolderTransfer {
         unsynced.clear();
         unsyncedBytes = 0;
       }
+    }
+
+    /** So a folder that cannot fit fails at its first piece. */
+    private void claimRest(BackupPiece piece) throws IOException {
+      totalBytes =
+          Math.max(totalBytes + piece.getFolderBytes(), receivedBytes + piece.getBytes().size());
+      if (!room.claim(totalBytes - receivedBytes)) {
+        throw Room.lacking(totalBytes, "fetch another copy's rows");
+      }
+      receivedBytes += piece.getBytes().size();
     }
   }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** Purges one incarnation's engine, and the files that feed it. */
@@ -71,7 +72,25 @@ final class IncarnationPurger implements Purger {
    * their bytes. A purge of erased rows may run between its steps.
    */
   void dropOthers(Portion portion, Executor engineLoop, Throttle pace) throws IOException {
-    RowScan scan = engine.rows().rawScan();
+    try {
+      removeOthers(portion, engineLoop, pace);
+    } catch (IOException | CompletionException e) {
+      context.damage().suspect();
+      throw e;
+    }
+    synchronized (this) {
+      purge(purged(), portion.others(), pace);
+      engine.holdOnly(portion.modulus());
+    }
+  }
+
+  private void removeOthers(Portion portion, Executor engineLoop, Throttle pace)
+      throws IOException {
+    RowScan scan;
+    synchronized (this) {
+      checkRunning();
+      scan = engine.rows().shed(subject -> !portion.owns(subject), pace.after(this::checkRunning));
+    }
     String cursor = "";
     do {
       pace.rest();
@@ -84,10 +103,6 @@ final class IncarnationPurger implements Purger {
         cursor = stretch.next();
       }
     } while (!cursor.isEmpty());
-    synchronized (this) {
-      purge(purged(), portion.others(), pace);
-      engine.holdOnly(portion.modulus());
-    }
   }
 
   @Override

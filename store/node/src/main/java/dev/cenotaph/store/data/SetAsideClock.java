@@ -31,6 +31,10 @@ final class SetAsideClock {
     return other != null && epochMs <= Math.min(own.millis(), other.nowMs());
   }
 
+  boolean isAheadOfBoth(long epochMs) {
+    return authority != null && epochMs > latestMs();
+  }
+
   /** The later of the two, from which a retention is to be counted. */
   long latestMs() {
     Reading other = authority;

@@ -81,9 +81,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             if (toCopy) {
               primary.seedCheck().giveWayIfDamaged(caller, from.getDamagedList());
             }
+            if (!toCopy && from.getDamagedCount() > 0 && context.damage().isFresh()) {
+              throw new IOException("Its primary's rows are damaged too");
+            }
             long checkedMs = spent.elapsed().toMillis();
             // A copy gets a new one, which leaves it the least log to catch up on.
-            if (toCopy || !canSeed(context, primary, marker(from))) {
+            // So does a replica that has met damage, since taking one reads all the rows.
+            if (toCopy || from.getDamagedCount() > 0 || !canSeed(context, primary, marker(from))) {
               backUp(context, primary, toCopy);
             }
             long backedUpMs = spent.elapsed().toMillis();
@@ -189,6 +193,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
     if (ownStore && shard.getNeedsRecord()) {
       copy.logBlank();
+    }
+    if (ownStore && shard.hasLost()) {
+      copy.current().learn(shard.getLost(), Callers.require(Role.NODE).name());
     }
     boolean proves = ownStore && shard.getBackedUp();
     (proves ? copy.current().prove(shard.getOffset()) : furthest(copy, shard))
