@@ -1,15 +1,12 @@
 package dev.cenotaph.authority.service;
 
-import java.util.Set;
-import java.util.HashSet;
-import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -93,7 +90,10 @@ public final class GuardWaits {
 
   private void release() {
     if (!waiting.isEmpty()) {
-      List<Wait> guarded = replica.read(view -> waiting.stream().filter(isGuardedIn(view)).toList()).orElse(List.of());
+      List<Wait> guarded =
+          replica
+              .read(view -> waiting.stream().filter(isGuardedIn(view)).toList())
+              .orElse(List.of());
       guarded.forEach(waiting::remove);
       guarded.forEach(wait -> wait.over.complete(null));
     }
@@ -103,7 +103,8 @@ public final class GuardWaits {
     long through = view.guardedThrough();
     boolean outOfOrder = view.guardsOutOfOrder();
     return wait ->
-        wait.erasures.last() <= through || (outOfOrder && view.awaitedGuards(wait.erasures).isEmpty());
+        wait.erasures.last() <= through
+            || (outOfOrder && view.awaitedGuards(wait.erasures).isEmpty());
   }
 
   private boolean outOfOrder() {
