@@ -12,6 +12,7 @@ import dev.cenotaph.store.data.LeftShard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +113,45 @@ class LinkedFoldersTest {
     assertThat(otherShard).exists();
     assertThat(log.resolve("writes")).doesNotExist();
     assertThat(backups.toFile().list()).containsExactlyInAnyOrder("log", "spool");
+  }
+
+  @Test
+  void aCopyThatLeavesDeletesOnlyWhatItWrote() throws Exception {
+    node.close();
+    List<Path> foreign = new ArrayList<>();
+    for (Path folder :
+        List.of(node.layout().data(), node.layout().log(), node.layout().backups())) {
+      foreign.add(Files.writeString(folder.resolve("authority.zip"), "the only one"));
+      foreign.add(Files.createDirectories(folder.resolve("payroll/2026")));
+    }
+
+    new LeftShard(node.config(), 0).delete();
+
+    assertThat(foreign).allMatch(Files::exists);
+    assertThat(LiveFiles.holding(node.home(), "00001")).isEmpty();
+  }
+
+  @Test
+  void aStartDoesNotEmptyAnotherProgramsTrash() throws Exception {
+    node.close();
+    Path foreign = Files.createDirectories(node.layout().backups().resolve("trash/payroll"));
+
+    assertThatThrownBy(() -> node.start(NO_TRIMMING)).hasMessageContaining("did not write");
+
+    assertThat(foreign).exists();
+  }
+
+  @Test
+  void aLinkMayNotPutTheLogWhereARestoreDeletes() throws Exception {
+    node.close();
+    Path log =
+        link(node.layout().log(), new DataFolder(node.layout().data()).current().resolve("log"));
+
+    assertThatThrownBy(() -> Restore.newest(node.config(), "test"))
+        .hasMessageContaining("lies inside");
+    assertThatThrownBy(() -> node.start(NO_TRIMMING)).hasMessageContaining("lies inside");
+
+    assertThat(log.resolve("writes")).exists();
   }
 
   private Path link(Path folder) throws IOException {

@@ -1,6 +1,8 @@
 package dev.cenotaph.engines.kv;
 
 import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.engines.ScratchCopy;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -59,11 +61,12 @@ final class Tuning implements AutoCloseable {
   final RocksBudget pace = own(new RocksBudget());
   final Compactor compactor = own(new Compactor());
 
+  final FailedMerges failedMerges = own(new FailedMerges());
+
   final DBOptions database =
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
-          .setListeners(List.of(pace, compactor, own(new FailedWrites())))
           .setRateLimiter(RocksBudget.LIMITER)
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)
@@ -93,6 +96,17 @@ final class Tuning implements AutoCloseable {
       own(reading(true)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
   final ReadOptions boundedWholeTable =
       own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
+
+  Tuning(Path folder) {
+    // With these checks, a merge that meets a bad block fails every later write. Without them a
+    // failed
+    // flush is tried again for ever, but outside a scratch copy FailedWrites ends the process
+    // first.
+    database.setParanoidChecks(ScratchCopy.holds(folder));
+    database.setListeners(
+        List.of(
+            pace, compactor, failedMerges, own(new FailedWrites()), own(new LinkWatch(folder))));
+  }
 
   /** The caller closes them. */
   static ReadOptions reading(boolean oneSubject) {

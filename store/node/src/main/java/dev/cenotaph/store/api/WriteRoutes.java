@@ -100,6 +100,8 @@ record WriteRoutes(Requests requests) {
         }
       }
       return upload.finish();
+    } catch (Upload.NoRoom e) {
+      throw overloaded(e);
     }
   }
 
@@ -109,10 +111,14 @@ record WriteRoutes(Requests requests) {
       Bodies.awaitRoom(
           context, Math.min(declared < 0 ? Long.MAX_VALUE : declared, UploadCall.HELD_BYTES));
     } catch (OverloadedException e) {
-      throw Failure.problem(
-          requests.turnAway(
-              Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(e.getMessage()))));
+      throw overloaded(e);
     }
+  }
+
+  private Problem overloaded(Exception why) {
+    return Failure.problem(
+        requests.turnAway(
+            Messages.turnedAway(TurnedAway.Cause.OVERLOADED, String.valueOf(why.getMessage()))));
   }
 
   private static Named named(Context context) {

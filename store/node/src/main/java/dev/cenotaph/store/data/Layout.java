@@ -11,6 +11,7 @@ import dev.cenotaph.store.log.ValueFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -122,6 +123,14 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
       checkArgument(!other.startsWith(data), "%s must lie outside the data folder %s", other, data);
     }
     return layout;
+  }
+
+  /** The folders that hold the copy's rows, with the names that it writes in each. */
+  List<Map.Entry<Path, OwnNames>> folders() {
+    return List.of(
+        Map.entry(data, OwnNames.DATA),
+        Map.entry(backups, OwnNames.BACKUPS),
+        Map.entry(log, OwnNames.LOG));
   }
 
   /** A primary's write log. */
