@@ -137,7 +137,8 @@ def test_an_acknowledgement_waits_for_the_guard(
         assert (status, name in problem["detail"]) == (503, True)
         status, erasure = call(cluster, "/v1/erasures", {"subject": ann}, Prefer="respond-async")
         assert (status, erasure["awaited_stores"]) == (202, [name])
-        assert "NOT acknowledged" in cluster.run("erase", bo, "--yes")
+        said = command("erase", bo, "--yes", "--dir", cluster.dir, exit_code=5)
+        assert "NOT acknowledged" in said
         soon(lambda: cluster.authority.erasure(erasure["id"]).pending_stores == [name])
 
         with serving(shop.application(), port):
