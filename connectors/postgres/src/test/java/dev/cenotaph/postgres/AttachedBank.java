@@ -15,6 +15,7 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.agent.PostgresStore;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Finding;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -151,6 +153,18 @@ public abstract class AttachedBank {
     new Attachment(more).attach();
     config = more;
     store.engine().grant(() -> Duration.ofMinutes(1));
+  }
+
+  /** Puts these names in the file's {@code accept}, as an attach would. */
+  public final void accept(String... names) throws SQLException {
+    List<String> all = Stream.concat(config.accept().stream(), Stream.of(names)).toList();
+    config =
+        new PostgresConfig(
+            config.url(), config.tables(), config.impersonal(), all, true, config.standbys());
+    for (String name : names) {
+      server.sql(
+          "INSERT INTO cenotaph.accepted VALUES (" + Quote.text(name) + ") ON CONFLICT DO NOTHING");
+    }
   }
 
   /** The present file, with these entries added or in place of those with the same names. */

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.agent;
 import com.google.common.io.Closer;
 import dev.cenotaph.agent.RewindGuard;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.postgres.attach.SharedCode;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
@@ -176,6 +177,7 @@ final class Database implements Closeable {
               "UPDATE cenotaph.state SET position = 0, hash = '', progress = '', cleared = '{}' WHERE NOT "
                   + HAS_ITS_FENCES);
           sql.run(DROP_INHERITED_PURGE);
+          SharedCode.addTables(sql);
           record.recall(sql);
           epoch = sql.number("SELECT cenotaph.epoch()");
           lineage = sql.texts(LINEAGE).get(0);

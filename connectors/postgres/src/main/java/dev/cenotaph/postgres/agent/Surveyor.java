@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres.agent;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.cenotaph.postgres.attach.Copies;
 import dev.cenotaph.postgres.attach.Drift;
 import dev.cenotaph.postgres.attach.SharedCode;
 import dev.cenotaph.postgres.catalog.CatalogCache;
@@ -203,7 +204,8 @@ final class Surveyor {
       survey.addTablesBuilder().setTable(table).setRule(CoveredTable.Rule.IMPERSONAL);
     }
 
-    return survey.addAllFaults(Faults.ofTheStore(sql, config, Drift.faults(sql))).build();
+    Copies.note(sql);
+    return survey.addAllFaults(Drift.withAllOthers(sql, config)).build();
   }
 
   private static CoveredTable covered(PostgresConfig.Listed table) {

@@ -1,11 +1,13 @@
 package dev.cenotaph.postgres.agent;
 
+import dev.cenotaph.postgres.attach.Copies;
 import dev.cenotaph.postgres.attach.Drift;
 import dev.cenotaph.postgres.attach.SweepHold;
 import dev.cenotaph.postgres.catalog.CatalogCache;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.rules.TriggerRule.Suspect;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -66,6 +68,12 @@ final class SweepGate {
       Drift.misfit(sql, mustFit).map(StoreFault::getDetail).ifPresent(found::add);
       for (Schema.Entry entry : found.isEmpty() ? Schema.entries(sql) : List.<Schema.Entry>of()) {
         Drift.misfit(sql, table -> table.id == entry.id()).ifPresent(fault -> ids.add(entry.id()));
+      }
+    }
+    for (Suspect suspect : Copies.suspects(sql)) {
+      ids.add(suspect.table().id);
+      if (mustFit.test(suspect.table())) {
+        found.add(Copies.fault(suspect).getDetail());
       }
     }
     misfits = ids;

@@ -18,6 +18,7 @@ import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.rules.LinkCheck;
 import dev.cenotaph.postgres.rules.RuleCheck;
+import dev.cenotaph.postgres.rules.TriggerRule;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,7 +77,8 @@ record Change(
     change.requireNoColumnPutAside(sql);
     LinkCheck.require(sql, change.schema, change.schema.tables, change::accepts);
     Replication.requireNoneStopped(sql, change.schema);
-    RuleCheck.require(sql, change.schema, change.schema.tables, config.accept());
+    RuleCheck.require(sql, change.schema, change.schema.tables);
+    new TriggerRule(sql, change.schema).require(config.accept());
     if (format >= Format.STAMPED) {
       Replication.requireSameLinks(sql, change);
     }

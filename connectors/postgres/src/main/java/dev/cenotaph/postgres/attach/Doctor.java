@@ -53,7 +53,7 @@ public final class Doctor {
                 Format.requireAttached(sql);
                 sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
                 List<Finding> found = new ArrayList<>();
-                for (StoreFault fault : Faults.ofTheStore(sql, config, Drift.faults(sql))) {
+                for (StoreFault fault : Drift.withAllOthers(sql, config)) {
                   String problem = fault.getDetail().substring(fault.getName().length() + 1);
                   found.add(new Finding(true, fault.getName(), problem));
                 }

@@ -9,6 +9,7 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.FenceScript;
 import dev.cenotaph.postgres.fence.SharedScripts;
 import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.online.Session;
@@ -41,6 +42,13 @@ public final class Drift {
     return faults;
   }
 
+  /** Those faults, and all the store's others that the catalogue shows. */
+  public static List<StoreFault> withAllOthers(Sql sql, PostgresConfig config) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>(faults(sql));
+    Copies.suspects(sql).forEach(suspect -> faults.add(Copies.fault(suspect)));
+    return Faults.ofTheStore(sql, config, faults);
+  }
+
   /** It is empty for a table that has been dropped, which is a fault of its own. */
   public static Optional<StoreFault> misfit(Sql sql, Predicate<PersonalTable> matters)
       throws SQLException {
@@ -56,7 +64,7 @@ public final class Drift {
             // A new key to a subject is harmless: its rows keep only that subject's erasure
             // partial.
             LinkCheck.require(sql, schema, tables, table -> true);
-            RuleCheck.require(sql, schema, tables, sql.texts("TABLE cenotaph.accepted"));
+            RuleCheck.require(sql, schema, tables);
             return true;
           });
       return Optional.empty();

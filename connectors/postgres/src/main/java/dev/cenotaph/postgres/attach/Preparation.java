@@ -14,6 +14,7 @@ import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.online.NewIndex;
 import dev.cenotaph.postgres.online.Step;
+import dev.cenotaph.postgres.rules.MadeColumns;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +154,7 @@ final class Preparation {
    * does not show which rows those are, {@link RowCheck} has made sure that none has a value, so a
    * row that has one loses the mark.
    */
-  private List<Step> anonymizeFurther() {
+  private List<Step> anonymizeFurther() throws SQLException {
     Schema.Entry was = change.was(table);
     if (was == null
         || table.anonymized().isEmpty()
@@ -162,15 +163,14 @@ final class Preparation {
     }
     Step rewriting;
     if (Anonymized.isMarked(was.rule())) {
-      List<Column> more = Anonymized.addedSince(was.rule(), table);
-      if (more.isEmpty()) {
+      if (Anonymized.addedSince(was.rule(), table).isEmpty()) {
         return List.of();
       }
       rewriting =
           BackFill.rewriting(
               "Clearing more columns in the anonymized rows of " + table.name,
               table,
-              Quote.list(more, column -> column.sql() + " = NULL"),
+              MadeColumns.of(sql, table).anonymizing(),
               Anonymized.undone(table));
     } else if (Anonymized.isMarked(table.rule)) {
       rewriting = unmarking(table);

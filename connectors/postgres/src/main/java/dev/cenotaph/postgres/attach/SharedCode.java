@@ -29,6 +29,16 @@ public final class SharedCode {
 
   private SharedCode() {}
 
+  /** For an agent that takes charge. */
+  public static void addTables(Sql sql) throws SQLException {
+    if (sql.holds("SELECT to_regclass('cenotaph.suspect') IS NULL")) {
+      sql.script(
+          "SET LOCAL cenotaph.changing = on;"
+              + SharedScripts.ADDITIONS
+              + SharedScripts.privileges());
+    }
+  }
+
   /** Replaces them if they are another release's. It gives false if an attach is in the way. */
   public static boolean renew(Sql sql) throws SQLException {
     if (sql.holds("SELECT " + DIGEST + " IN (SELECT digest FROM cenotaph.made_by)")) {

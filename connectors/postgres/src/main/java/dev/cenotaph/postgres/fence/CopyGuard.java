@@ -7,6 +7,7 @@ import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
 import java.util.Collection;
+import java.util.List;
 
 /** The judge's steps that keep a sweep's triggers from copying what it erases. See copies.sql. */
 final class CopyGuard {
@@ -22,8 +23,7 @@ final class CopyGuard {
       """
 
           IF pg_trigger_depth() = 1 AND current_setting('cenotaph.may_copy', true) = 'true' AND num_nonnulls(${columns}) > 0 THEN
-            IF cenotaph_private.erased(cenotaph_private.minus(${old_owners}, ${new_owners})) <> '{}'
-                AND NOT cenotaph_private.writer_chooses(TG_RELID, false, '{}') THEN
+            IF cenotaph_private.erased(cenotaph_private.minus(${old_owners}, ${new_owners})) <> '{}' THEN
               ${nulls}
             END IF;
           END IF;\
@@ -32,7 +32,7 @@ final class CopyGuard {
   private CopyGuard() {}
 
   static String ofInsert(PersonalTable table) {
-    return step(table, names(table.judgedColumns()), "true");
+    return step(table, names(List.of()), "true");
   }
 
   static String ofUpdate(PersonalTable table) {
@@ -42,11 +42,7 @@ final class CopyGuard {
         table.anonymizes() ? "true" : Owners.shows(table, "NEW"));
   }
 
-  /**
-   * The update that clears a column also runs the trigger that makes it, as a tsvector's. If the
-   * triggers read an erased value, the sweep fails instead: they may have put it back, and made an
-   * unlisted column from it.
-   */
+  /** The update that clears a listed copy also runs the trigger that makes it. */
   static String undoRefill(Link link) {
     return link.cleared().isEmpty()
         ? ""

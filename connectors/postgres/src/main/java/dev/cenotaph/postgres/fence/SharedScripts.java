@@ -17,6 +17,9 @@ public final class SharedScripts {
   /** Gives every role what the fence needs of it, unless it has that. */
   public static final String GRANTS = Sql.resource("fence/grants.sql");
 
+  /** The tables that an agent adds to a database which an earlier release has attached. */
+  public static final String ADDITIONS = Sql.resource("fence/additions.sql");
+
   /** A function that is written in SQL comes after those that it calls. */
   private static final List<String> FUNCTIONS =
       List.of(
@@ -24,7 +27,7 @@ public final class SharedScripts {
           "link",
           "judge",
           "tables",
-          "choices",
+          "additions",
           "copies",
           "owners",
           "stamping",

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ public final class PersonalTable {
     Column column = columns.get(columnName);
     checkArgument(column != null, "%s has no column %s", name, columnName);
     return column;
+  }
+
+  /** In the order of their names. */
+  public List<Column> columns() {
+    return columns.values().stream().sorted(Comparator.comparing(Column::name)).toList();
   }
 
   public boolean has(String columnName) {

@@ -66,11 +66,6 @@ final class BlankCheck {
       } else if (column.notNull()) {
         reasons.add("is NOT NULL, so give it a value");
       }
-      for (String copy : TriggerCopies.ofBlanked(sql, table, column)) {
-        if (!table.rule.listed().blank().containsKey(copy)) {
-          reasons.add("a trigger copies into " + copy + ", so blank that too");
-        }
-      }
       checkArgument(
           reasons.isEmpty(),
           "%s cannot blank %s, which %s",

@@ -80,8 +80,7 @@ public final class RuleCheck {
     this.table = table;
   }
 
-  public static void require(
-      Sql sql, Schema schema, List<PersonalTable> tables, List<String> accepted)
+  public static void require(Sql sql, Schema schema, List<PersonalTable> tables)
       throws SQLException {
     for (PersonalTable table : tables) {
       RuleCheck check = new RuleCheck(sql, schema, table);
@@ -92,7 +91,6 @@ public final class RuleCheck {
       for (Link link : table.links) {
         if (table.anonymizes() || table.mayShare() || !link.owns()) {
           check.cutting(link);
-          check.copies(link, accepted);
         }
       }
       if (table.anonymizes()) {
@@ -156,24 +154,6 @@ public final class RuleCheck {
       nullable(Set.copyOf(link.cleared()));
     } else {
       nullable(table.nulledWith(link));
-    }
-  }
-
-  private void copies(Link link, List<String> accepted) throws SQLException {
-    List<String> nulled = table.nulledWith(link).stream().map(Column::name).toList();
-    for (Column column : link.cleared()) {
-      for (String copy : TriggerCopies.ofCleared(sql, table, column)) {
-        String place = table.name + "." + sql.texts("SELECT quote_ident(?)", copy).get(0);
-        checkArgument(
-            nulled.contains(copy) || accepted.contains(place),
-            "An erasure clears %s of %s, which a trigger copies into %s and may leave there. List that"
-                + " column beside it, or have the trigger set it at every update. If it gets nothing"
-                + " personal, put \"%s\" in \"accept\"",
-            column.name(),
-            table.name,
-            copy,
-            place);
-      }
     }
   }
 

@@ -15,6 +15,7 @@ import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.rules.MadeColumns;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -32,12 +33,7 @@ public final class ExportQuery {
       FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
       WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts AND attrelid = indrelid AND attnum = number
       ORDER BY n""";
-  private static final String WITH_THOSE_GENERATED_FROM_IT =
-      """
-      SELECT a.attname FROM pg_attribute source JOIN pg_attribute a USING (attrelid)
-      WHERE attrelid = ?::bigint::oid AND source.attname = ? AND (a.attnum = source.attnum OR a.attgenerated <> '' AND EXISTS (
-        SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
-        WHERE (adrelid, adnum) = (attrelid, a.attnum) AND (refobjid, refobjsubid) = (attrelid, source.attnum)))""";
+
   private static final String ROWS =
       """
       (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", ${json},
@@ -154,7 +150,7 @@ public final class ExportQuery {
         links.stream().flatMap(link -> link.owned().stream()).distinct().toList()) {
       String isOwn =
           OwnedRows.has(links.stream().filter(link -> link.owned().contains(column)).toList());
-      for (String name : sql.texts(WITH_THOSE_GENERATED_FROM_IT, part.oid(), column.name())) {
+      for (String name : MadeColumns.of(sql, part.root()).with(List.of(column))) {
         names.add("CASE WHEN NOT %s THEN %s END".formatted(isOwn, Quote.text(name)));
       }
     }

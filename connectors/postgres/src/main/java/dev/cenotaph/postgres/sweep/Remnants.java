@@ -4,8 +4,8 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.model.Anonymized;
 import dev.cenotaph.postgres.model.Owners;
-import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.rules.MadeColumns;
 import java.sql.SQLException;
 
 /**
@@ -27,23 +27,23 @@ public final class Remnants {
   private Remnants() {}
 
   public static long count(Sql sql, Table part) throws SQLException {
-    return Anonymized.canBeChecked(part.root()) ? sql.number(of(COUNT, part)) : 0;
+    return Anonymized.canBeChecked(part.root()) ? sql.number(of(COUNT, part).sql()) : 0;
   }
 
   static void clear(Sql sql, Table part) throws SQLException {
     if (count(sql, part) > 0) {
-      Clearing.quietly(sql, () -> sql.run(of(CLEAR, part)));
+      String clear =
+          of(CLEAR, part).with("nulls", MadeColumns.of(sql, part.root()).anonymizing()).sql();
+      Clearing.quietly(sql, () -> sql.run(clear));
     }
   }
 
-  private static String of(String statement, Table part) {
+  private static Template of(String statement, Table part) {
     return Template.of(statement)
         .with("table", part.name())
         .with(
             "undone",
             Anonymized.undone(part.root()) + " AND " + Owners.of(part.root(), "t") + " = '{}'")
-        .with("nulls", Quote.list(part.root().anonymized(), column -> column.sql() + " = NULL"))
-        .with("most", ROWS_PER_BATCH)
-        .sql();
+        .with("most", ROWS_PER_BATCH);
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.rules.TriggerRule;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +80,9 @@ final class Sweeper {
    */
   Map<Target, Long> sweep(Sweeps.Reach reach, Predicate<PersonalTable> fits, boolean resumed)
       throws SQLException {
-    sql.run("SELECT cenotaph_private.begin_sweep()");
+    sql.run(
+        "SELECT set_config('cenotaph.harmless', ?::text[]::text, true), cenotaph_private.begin_sweep()",
+        (Object) new TriggerRule(sql, schema).harmless());
     dropHistories(true);
     for (PersonalTable table : own) {
       if (fits.test(table)

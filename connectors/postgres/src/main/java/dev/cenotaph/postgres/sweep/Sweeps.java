@@ -171,7 +171,12 @@ public final class Sweeps {
     lastRead = schema;
     Map<String, Long> before = writtenElsewhere(sql);
     Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
-    Map<Target, Long> changed = sweeper.sweep(reach, fits, resumed);
+    Map<Target, Long> changed;
+    try {
+      changed = sweeper.sweep(reach, fits, resumed);
+    } catch (SQLException e) {
+      throw TeamErrors.withoutValues(e);
+    }
     inTheWay = sweeper.inTheWay;
     Credits.add(sql, Maps.filterKeys(changed, guests::contains));
     if (!targets.byPlace() && reach == Reach.ALL && guests.isEmpty()) {
