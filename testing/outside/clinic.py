@@ -4,6 +4,8 @@ import itertools
 import re
 from pathlib import Path
 
+import copiers
+
 
 def _via(table, own, theirs="id", **more):
     return {"table": "public." + table, "on": {own: theirs}, **more}
@@ -25,19 +27,29 @@ TABLES = {
     "carts": {"subject": "user_id"},
     "orders": {"via": _via("carts", "cart_id")},
     "bills": {"subject": "user_id", "keep": {"for": "5 years", "why": "tax"}},
-}
-RULES = {
-    "impersonal": ["public.wards"],
-    "tables": [{"name": "public." + name, **rule} for name, rule in TABLES.items()],
+    "order_log": {"via": _via("carts", "cart_id")},
+    "gifts": {"subject": "user_id"},
+    "letters": {"subject": "user_id", "anonymize": ["sender"]},
 }
 _SCHEMA = Path(__file__).with_suffix(".sql").read_text()
 COLUMNS = set(re.findall(r"(\w+) (?:big|int|text|varchar)", _SCHEMA))
 _numbers = itertools.count(100_000)
 
 
+def rules(asked):
+    """The rules, once the team has dealt with the columns that attach has asked about."""
+    copies = [name.split(".")[2] for name in asked if name.startswith("public.letters.")]
+    tables = {**TABLES, "letters": {**TABLES["letters"], "anonymize": ["sender", *copies]}}
+    return {
+        "impersonal": ["public.wards"],
+        "tables": [{"name": "public." + name, **rule} for name, rule in tables.items()],
+        "accept": sorted({"public.chat_log.id"} & set(asked)),
+    }
+
+
 def schema(random):
     timings = random.choice([[""], ["DEFERRABLE INITIALLY DEFERRED"], ["", "INITIALLY DEFERRED"]])
-    return re.sub("@", lambda _: random.choice(timings), _SCHEMA)
+    return re.sub("@", lambda _: random.choice(timings), _SCHEMA) + copiers.draw(random)
 
 
 def is_billed(user):
@@ -115,6 +127,9 @@ def addition(random, u, v):
             ticket + f"DELETE FROM files WHERE id = {i}",
             order,
             order + f"DELETE FROM carts WHERE id = {i}",
+            f"INSERT INTO gifts (id, card) VALUES ({i}, {mark(u)}) ON CONFLICT DO NOTHING;"
+            f"UPDATE gifts SET user_id = {u} WHERE id = {i}",
+            f"INSERT INTO letters (id, user_id, sender) VALUES ({i}, {u}, {mark(u)})",
             f"INSERT INTO profiles (id, user_id, invited_by) VALUES ({i}, {u}, {_email(v)})",
             f"UPDATE users SET friend = {friend}, name = name, home = home WHERE id = {u}",
             _home(i, u, 2) + f"UPDATE users SET home = {i} WHERE id = {u}",

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -86,9 +87,15 @@ class Database:
             "GRANT EXECUTE ON FUNCTION dblink_connect_u(text, text) TO cenotaph"
         )
         url = f"jdbc:postgresql://127.0.0.1:{self.port}/{STORE}?user=cenotaph"
-        file.write_text(json.dumps({"url": url, **rules}))
+        asked = []
+        while True:
+            file.write_text(json.dumps({"url": url, **rules(asked)}))
+            said = command("postgres", "attach", file).stdout
+            names = re.search(r'"accept": (\[.*\])', said)
+            if not names or set(json.loads(names[1])) <= set(asked):
+                break
+            asked += json.loads(names[1])
         # The first attach makes the function that adds the event triggers, and asks for them.
-        command("postgres", "attach", file)
         admin.run("SELECT cenotaph.watch_ddl()")
         succeed("postgres", "attach", file)
         return file

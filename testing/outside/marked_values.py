@@ -1,6 +1,6 @@
 """Erases people while an app writes and migrates, and then searches a superuser's dump.
 
-Stale writers first repeat their transactions, and save the rows that they read. No erased person's
+Stale writers first repeat their transactions, whole and in part, and save the rows that they read. No erased person's
 value may be in the dump, unless a rule keeps it. Everyone else's must be.
 """
 
@@ -21,7 +21,7 @@ class App:
     def __init__(self, database):
         self.database, self.ended = database, threading.Event()
         self.committed, self.loaded, self.erasures = [], set(), {}
-        self.wrong = {}
+        self.jobs, self.wrong = [], {}
 
     def object_to(self, kind, found):
         """Keeps the first case of each kind, so that one bug hides no other."""
@@ -51,9 +51,20 @@ class App:
             if random.random() < 0.2:
                 self.read(session, random.choice([*clinic.TABLES]))
 
+    def race(self):
+        """Delivers a guest's order again and again, while the person who claimed it is erased."""
+        session = self.database.session("app")
+        while not self.ended.wait(0.002):
+            newest = list(self.erasures)[-1:]
+            for job in self.jobs:
+                if self.of_erased(job, newest):
+                    session.failure(job)
+
     def replay(self, session):
         for sql in filter(self.of_erased, self.committed):
             session.failure(sql)
+            # A queue may repeat the first step alone, as it was before a claim or a move.
+            session.failure(sql.split(";")[0])
         saves = {_save(table, row) for table, row in self.loaded if self.of_erased(row)}
         for update, insert in sorted(saves):
             session.failure(update)
@@ -82,7 +93,7 @@ def _search(app, when):
 
 
 def check(random, folder, port):
-    with attached(folder, port, clinic.schema(random), clinic.RULES) as database:
+    with attached(folder, port, clinic.schema(random), clinic.rules) as database:
         app, session, owner = App(database), database.session("app"), database.session("owner")
         for user in PEOPLE:
             app.committed.append(clinic.sign_up(user))
@@ -93,9 +104,12 @@ def check(random, folder, port):
         for table in clinic.TABLES:
             app.read(session, table)
 
+        app.jobs = [sql.split(";")[0] for sql in app.committed if "INTO gifts" in sql]
+
         changes = iter(migrations.draw(random))
         with ThreadPoolExecutor() as pool:
             workers = [pool.submit(app.work, random.random()) for _ in range(2)]
+            workers.append(pool.submit(app.race))
             try:
                 for user in random.sample(PEOPLE, 30):
                     # The twin judges whether a migration may fail.

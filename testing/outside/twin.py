@@ -27,7 +27,7 @@ def _code(error):
 
 def check(random, folder, port):
     schema, differences = clinic.schema(random), []
-    with attached(folder, port, schema, clinic.RULES) as database:
+    with attached(folder, port, schema, clinic.rules) as database:
         database.create("twin", schema)
         apps = [database.session("app", name) for name in (STORE, "twin")]
         owners = [database.session("owner", name) for name in (STORE, "twin")]

@@ -24,18 +24,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * When each subject was erased, kept on the agent's own disk. A row may be kept for a time from its
- * erasure, and a restore must not start that time anew. An agent that stands by keeps one too.
+ * When each subject was erased, and which keys their rows had, kept on the agent's own disk. A
+ * restore must not start a kept row's time anew, or let in a late write under a swept key. An agent
+ * that stands by keeps one too.
  *
  * <p>The first record is the file's id. Each of the others is a JSON array of rows of {@code
- * cenotaph.erasure}. Releases up to 0.3.0 also wrote rows of keys, which have no time and are
- * passed over.
+ * cenotaph.erasure} and {@code cenotaph.swept_batch}. The first have a time and the second have
+ * digests. Any other row is passed over.
  */
 final class ErasureRecord implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureRecord.class);
   private static final String FILE = "postgres-erasures";
   private static final String FORMAT = "postgres erasures";
-  private static final int ROWS_PER_RECORD = 10_000;
+  private static final int RECORD_CHARS = 1 << 20;
 
   private static final String NOTE_ERASURES =
       """
@@ -66,8 +67,14 @@ final class ErasureRecord implements Closeable {
 
   private static final String KEEPS_ROWS =
       "SELECT EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')";
-  private static final String ROWS = "SELECT to_jsonb(e) - 'n' FROM cenotaph.erasure e WHERE %s";
-  private static final String NEWEST = "SELECT greatest(0, max(n)) FROM cenotaph.erasure";
+  private static final String ROWS =
+      """
+      SELECT to_jsonb(e) - 'n' FROM cenotaph.erasure e WHERE %1$s
+      UNION ALL
+      SELECT to_jsonb(b) - 'n' || jsonb_build_object('listed', (SELECT rule #> '{listed,name}' FROM cenotaph.attached WHERE id = attached))
+      FROM cenotaph.swept_batch b WHERE %1$s""";
+  private static final String NEWEST =
+      "SELECT greatest(0, max(n), (SELECT max(n) FROM cenotaph.swept_batch)) FROM cenotaph.erasure";
   private static final String COPIED = "SELECT max(copied) FROM cenotaph.recalled WHERE file = ?";
 
   /**
@@ -87,8 +94,16 @@ final class ErasureRecord implements Closeable {
       WITH given AS (SELECT ?::jsonb AS rows),
       erasures AS (INSERT INTO cenotaph.erasure AS e SELECT subject, generation, position, at, last_table_id, 0
         FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) WHERE at IS NOT NULL
-        ON CONFLICT (subject, generation) DO UPDATE SET at = excluded.at, n = 0 WHERE excluded.at < e.at RETURNING 1)
-      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, 0, (SELECT count(*) FROM erasures))
+        ON CONFLICT (subject, generation) DO UPDATE SET at = excluded.at, n = 0 WHERE excluded.at < e.at RETURNING 1),
+      -- A database that has been attached anew may have other ids for its tables.
+      keys AS (INSERT INTO cenotaph.swept_key
+        SELECT coalesce((SELECT id FROM cenotaph.attached WHERE rule #>> '{listed,name}' = listed), attached), kind, substr(digests, first, 16), owner
+        FROM given, jsonb_to_recordset(rows) b (attached integer, listed text, kind text, owner text, digests bytea),
+          generate_series(1, length(digests), 16) first
+        ON CONFLICT DO NOTHING RETURNING *),
+      batches AS (INSERT INTO cenotaph.swept_batch
+        SELECT attached, kind, owner, string_agg(digest, ''), 0 FROM keys GROUP BY 1, 2, 3 RETURNING 1)
+      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, 0, (SELECT count(*) FROM erasures) + (SELECT count(*) FROM batches))
       ON CONFLICT (file) DO UPDATE SET through = excluded.through, gave = r.gave + excluded.gave""";
 
   private final Disk disk;
@@ -210,7 +225,7 @@ final class ErasureRecord implements Closeable {
   }
 
   /** Copies what the database has learned. */
-  private synchronized void add(Sql sql) throws SQLException, IOException {
+  synchronized void add(Sql sql) throws SQLException, IOException {
     if (closed) {
       throw new IOException("The store is closed");
     }
@@ -225,7 +240,7 @@ final class ErasureRecord implements Closeable {
         }
         append(
             sql, to, "(n > %s AND n <= %s OR n = 0 AND %s)".formatted(copied, newest, given > 0));
-      } else if (sql.holds(KEEPS_ROWS)) {
+      } else if (sql.holds(KEEPS_ROWS + " OR EXISTS (TABLE cenotaph.swept_batch)")) {
         begin(sql);
       } else {
         return;
@@ -274,13 +289,16 @@ final class ErasureRecord implements Closeable {
     private final RecordFile file;
     private final List<String> rows = new ArrayList<>();
 
+    private int chars;
+
     Batch(RecordFile file) {
       this.file = file;
     }
 
     boolean add(String row) {
       rows.add(row);
-      if (rows.size() == ROWS_PER_RECORD) {
+      chars += row.length();
+      if (chars >= RECORD_CHARS) {
         flush();
       }
       return true;
@@ -290,6 +308,7 @@ final class ErasureRecord implements Closeable {
       if (!rows.isEmpty()) {
         file.appendDurably(("[" + String.join(",", rows) + "]").getBytes(UTF_8));
         rows.clear();
+        chars = 0;
       }
     }
   }

@@ -207,6 +207,7 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
                 .toList());
     return link.acrossTables(
         sql -> {
+          record.add(sql);
           SweepMarkers.write(sql, ended);
           return swept;
         });

@@ -121,17 +121,18 @@ public final class Drift {
     // This mode stops no app, and is waited for until the server has cancelled any autovacuum.
     sql.script(
         "SET LOCAL lock_timeout = '2s'; LOCK " + outdated.name + " IN SHARE UPDATE EXCLUSIVE MODE");
-    sql.script(
-        "SET LOCAL lock_timeout = '100ms'; SET LOCAL cenotaph.changing = on; LOCK "
-            + outdated.name);
+    sql.script("SET LOCAL lock_timeout = '100ms'; SET LOCAL cenotaph.changing = on");
     if (!faults(sql).isEmpty()) {
       return false;
     }
     Schema schema = Schema.read(sql);
     for (PersonalTable table : schema.tables) {
       if (table.id == outdated.id) {
+        FenceScript fence = new FenceScript(schema, table);
         sql.script(
-            new FenceScript(schema, table).enforceAlone()
+            (sql.holdsPlain(fence.canBeExtended())
+                    ? fence.extend()
+                    : "LOCK " + table.name + ";" + fence.enforceAlone())
                 + note(table.id, Quote.text(digest(schema, table)))
                 + "SELECT cenotaph_private.number_columns();"
                 + SharedScripts.privileges());

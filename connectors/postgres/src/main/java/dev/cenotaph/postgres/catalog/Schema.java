@@ -26,6 +26,8 @@ public final class Schema {
   private static final String COLUMNS = Sql.resource("catalog/columns.sql");
   private static final String FOREIGN_KEYS = Sql.resource("catalog/foreign-keys.sql");
 
+  private static final String TRAITS = Sql.resource("catalog/traits.sql");
+
   private static final String ATTACHED =
       "SELECT id, relation::oid::bigint, relation::text, rule::text FROM cenotaph.attached ORDER BY id";
 
@@ -41,10 +43,19 @@ public final class Schema {
     }
   }
 
+  /**
+   * What else a table's fence depends on.
+   *
+   * @param key the columns of its primary key
+   * @param timings BEFORE and AFTER, if the team has such triggers for a row's update or delete
+   */
+  public record Traits(List<String> key, List<String> timings) {}
+
   /** Each comes after those that it has its owners through. */
   public final List<PersonalTable> tables = new ArrayList<>();
 
   public final List<ForeignKey> foreignKeys;
+  private final Map<Long, Traits> traits = new HashMap<>();
   private final Map<String, PersonalTable> byListedName = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if a rule does not fit the tables. */
@@ -79,6 +90,13 @@ public final class Schema {
                     Sql.texts(row, "operators"),
                     row.getBoolean("enforced")),
             oids);
+    sql.list(
+            TRAITS,
+            row ->
+                Map.entry(
+                    row.getLong(1), new Traits(Sql.texts(row, "key"), Sql.texts(row, "timings"))),
+            oids)
+        .forEach(entry -> traits.put(entry.getKey(), entry.getValue()));
     byListedName.values().forEach(table -> link(table, new HashSet<>()));
   }
 
@@ -156,6 +174,10 @@ public final class Schema {
     return List.of(
         tables.stream().map(table -> List.of(table.oid, table.name, table.rule)).toList(),
         foreignKeys.stream().map(key -> key.from() + " " + key.refers("r", "t")).toList());
+  }
+
+  public Traits traits(PersonalTable table) {
+    return requireNonNull(traits.get(table.oid));
   }
 
   public List<ForeignKey> keysTo(PersonalTable parent) {

@@ -20,6 +20,8 @@ final class ClearedLinks {
       WHEN (${had_key} AND NOT ${has_key} AND NEW.${stamp} <> '{}' AND pg_trigger_depth() = 0 AND NOT cenotaph.sweeping())
       EXECUTE FUNCTION ${function}_later()""";
 
+  private static final String ONE_IF = "(EXISTS (SELECT FROM %s p WHERE %s))::integer";
+
   private ClearedLinks() {}
 
   static String functions(Schema schema, PersonalTable table) {
@@ -34,8 +36,8 @@ final class ClearedLinks {
                 .with("key", Quote.list(key(link), c -> Quote.text(c.name()) + ", " + c.in("OLD")))
                 .with("key_columns", Quote.list(key(link), ClearedLinks::definition))
                 .with("stamped", Owners.stamped(link, "t", "link.owners[1]"))
-                .with("parent_is_there", hasParent(schema, link, "OLD"))
-                .with("parent_stays", hasParent(schema, link, "was"))
+                .with("parents", parents(schema, link, "OLD"))
+                .with("parents_now", parents(schema, link, "was"))
                 .with("stamp", link.stamp().sql())
                 .with("has_key", link.present("t"))
                 .sql());
@@ -74,21 +76,52 @@ final class ClearedLinks {
   }
 
   /**
-   * A subject column leads to the rows that its foreign keys refer to. Where no foreign key does, a
-   * lock keeps other transactions from deleting the parent before the commit.
+   * How many of the rows that the link leads to are there. A subject column leads to those that its
+   * foreign keys refer to, or else to those whose primary key is the subject's id, or else counts
+   * as there. A lock keeps other transactions from deleting them before the commit, where no
+   * foreign key does.
    */
-  private static String hasParent(Schema schema, Link link, String row) {
-    String exists = "EXISTS (SELECT FROM %s p WHERE %s)";
-    return link instanceof Link.Join join
-        ? exists.formatted(
-            join.target().tracked(),
-            join.finds(row, "p") + (schema.enforced(join) ? "" : " FOR KEY SHARE"))
-        : Quote.all(
-            schema.foreignKeys.stream()
-                .filter(key -> key.child() == link.table() && key.parentParts().isEmpty())
-                .filter(key -> key.childColumns().equals(List.of(link.name())))
-                .toList(),
-            key -> exists.formatted(key.parent().tracked(), key.refers(row, "p")));
+  private static String parents(Schema schema, Link link, String row) {
+    if (link instanceof Link.Join join) {
+      return ONE_IF.formatted(
+          join.target().tracked(),
+          join.finds(row, "p") + (schema.enforced(join) ? "" : " FOR KEY SHARE"));
+    }
+    List<String> counts =
+        schema.foreignKeys.stream()
+            .filter(key -> key.child() == link.table() && key.parentParts().isEmpty())
+            .filter(key -> key.childColumns().equals(List.of(link.name())))
+            .map(key -> ONE_IF.formatted(key.parent().tracked(), key.refers(row, "p")))
+            .toList();
+    if (counts.isEmpty()) {
+      String subject =
+          "cenotaph_private.as_target(%s::text, 1) w".formatted(link.columns().get(0).in(row));
+      counts =
+          schema.tables.stream()
+              .flatMap(table -> table.subjectLinks().stream())
+              .filter(id -> id.owns() && id.table() != link.table() && isAParent(schema, link, id))
+              .map(
+                  id ->
+                      ONE_IF.formatted(
+                          subject + ", " + id.table().tracked(),
+                          id.names("p", "w") + " FOR KEY SHARE OF p"))
+              .toList();
+    }
+    return counts.isEmpty() ? "1" : String.join(" + ", counts);
+  }
+
+  /**
+   * Whether the id is its table's primary key, or a key of several columns leads from the link to
+   * it.
+   */
+  private static boolean isAParent(Schema schema, Link link, Link.Subject id) {
+    return schema.traits(id.table()).key().equals(List.of(id.name()))
+        || schema.keysTo(id.table()).stream()
+            .anyMatch(
+                key ->
+                    key.child() == link.table()
+                        && key.childColumns().contains(link.name())
+                        && key.parentColumns().contains(id.name()));
   }
 
   private static String function(Link link) {

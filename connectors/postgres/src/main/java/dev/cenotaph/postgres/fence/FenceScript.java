@@ -33,6 +33,20 @@ public final class FenceScript {
       ${trigger_script},
       ${sweep_script});
       """;
+  private static final String CAN_BE_EXTENDED =
+      """
+      SELECT columns @> ARRAY[${columns}]::name[] AND columns <@ ARRAY[${columns}]::name[] AND checks = ARRAY[${checks}]::name[]
+        AND policy_script = ${policy_script} AND sweep_script = ${sweep_script}
+        AND starts_with(${trigger_script}, rtrim(trigger_script, chr(10)))
+      FROM cenotaph.attached WHERE id = ${id}""";
+
+  private static final String EXTEND =
+      """
+      SELECT cenotaph_private.for_tree(relation, substr(${trigger_script}, length(rtrim(trigger_script, chr(10))) + 1))
+      FROM cenotaph.attached WHERE id = ${id};
+      UPDATE cenotaph.attached SET triggers = ARRAY[${triggers}], trigger_script = ${trigger_script} WHERE id = ${id};
+      """;
+
   private static final String GUARD =
       """
       SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member WHERE ${chosen};
@@ -84,15 +98,33 @@ public final class FenceScript {
   }
 
   private String rule() {
+    return functions() + dropDefaults() + withRecord(ATTACHED);
+  }
+
+  private String functions() {
     return "-- "
         + table.name.replaceAll("\\R", " ")
         + "\n"
         + (schema.linksTo(table).isEmpty() ? "" : Followers.view(schema, table))
         + stampingFunctions()
         + Upkeep.functions(schema, table)
+        + UnlinkedRows.functions(table)
         + SharedRowGuard.function(schema, table)
-        + KeptRowGuard.function(schema, table)
-        + attached();
+        + KeptRowGuard.function(schema, table);
+  }
+
+  /**
+   * A query for whether the table's fence differs only in its functions, and in lacking triggers.
+   */
+  public String canBeExtended() {
+    return withRecord(CAN_BE_EXTENDED);
+  }
+
+  /**
+   * Brings such a fence up to date. It waits for no reader, and for writers only to add a trigger.
+   */
+  public String extend() {
+    return functions() + withRecord(EXTEND);
   }
 
   /**
@@ -224,22 +256,24 @@ public final class FenceScript {
             triggers.entrySet(), "", each -> Scripts.trigger(each.getKey(), each.getValue())));
   }
 
-  private String attached() {
+  /** New kinds of trigger come last, so that an older fence can be extended by them. */
+  private String withRecord(String statement) {
     Map<String, String> triggers = stampingTriggers();
     triggers.putAll(Upkeep.triggers(schema, table));
     schema.linksTo(table).forEach(link -> triggers.putAll(Followers.targetTriggers(schema, link)));
-    return dropDefaults()
-        + Template.of(ATTACHED)
-            .with("id", table.id)
-            .with("name", Quote.text(table.name))
-            .with("rule", Quote.text(table.rule.json()))
-            .with("columns", Quote.list(neededColumns(), column -> Quote.text(column.name())))
-            .with("triggers", Quote.list(triggers.keySet(), Quote::text))
-            .with("checks", Quote.list(checks(), check -> Quote.text(check.name())))
-            .with("policy_script", Scripts.format(Policies.script(schema, table)))
-            .with("trigger_script", script(triggers))
-            .with("sweep_script", Scripts.format(Upkeep.sweepTrigger(table)))
-            .sql();
+    triggers.putAll(Upkeep.deleteTrigger(table));
+    triggers.putAll(UnlinkedRows.triggers(schema, table));
+    return Template.of(statement)
+        .with("id", table.id)
+        .with("name", Quote.text(table.name))
+        .with("rule", Quote.text(table.rule.json()))
+        .with("columns", Quote.list(neededColumns(), column -> Quote.text(column.name())))
+        .with("triggers", Quote.list(triggers.keySet(), Quote::text))
+        .with("checks", Quote.list(checks(), check -> Quote.text(check.name())))
+        .with("policy_script", Scripts.format(Policies.script(schema, table)))
+        .with("trigger_script", script(triggers))
+        .with("sweep_script", Scripts.format(Upkeep.sweepTrigger(table)))
+        .sql();
   }
 
   private Set<Column> neededColumns() {

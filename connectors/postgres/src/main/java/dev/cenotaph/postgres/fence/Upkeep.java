@@ -100,6 +100,30 @@ final class Upkeep {
     return triggers;
   }
 
+  /** By name. A join whose keys are never reused needs no generation, as for an update. */
+  static Map<String, String> deleteTrigger(PersonalTable table) {
+    List<Link> links =
+        table.owningLinks().stream()
+            .filter(link -> link instanceof Link.Subject || link.choice().reuse() != Reuse.NEVER)
+            .toList();
+    return links.isEmpty()
+        ? Map.of()
+        : Map.of(
+            "zzz_cen_deleted",
+            "AFTER DELETE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION cenotaph_private.nothing()"
+                .formatted(Scripts.MEMBER, Quote.any(links, Upkeep::refuseStaleDelete)));
+  }
+
+  private static String refuseStaleDelete(Link link) {
+    return "(%s AND cenotaph_private.refuse_stale_delete(%s))"
+        .formatted(
+            link instanceof Link.Subject subject
+                ? "(%s > 1 OR %s IS NULL)"
+                    .formatted(subject.generation().in("OLD"), subject.column().in("OLD"))
+                : "true",
+            Owners.of(link, "OLD"));
+  }
+
   /** A call that fails if the new row may not have its values in these columns. */
   private record KeyCheck(List<Column> key, String call) {
     String ifChanged() {

@@ -50,11 +50,9 @@ final class WriteJudge {
                 "states_something", Quote.any(table.links, link -> filledIn(link) + " IS NOT NULL"))
             .with(
                 "is_unlinked",
-                Quote.all(
-                    table.owningLinks(),
-                    link ->
-                        "NOT %s AND %s IS NULL"
-                            .formatted(link.present("NEW"), link.stamp().in("NEW"))))
+                table.changesHands() ? UnlinkedRows.isUnlinked(table.owningLinks()) : "false")
+            .with("owners_of_t", Quote.text(Owners.of(table, "t")))
+            .with("adopt", UnlinkedRows.adopt(table))
             .with("insert_steps", Quote.join(table.links, "    ", this::insertStep))
             .with("update_steps", Quote.join(table.links, "  ", this::updateStep))
             .with("may_be_a_copy", mayBeACopy())

@@ -108,6 +108,22 @@ public final class PersonalTable {
     return anonymizes() || mayShare() || links.stream().anyMatch(link -> !link.owns());
   }
 
+  /** The owning links that a row may lack. */
+  public List<Link> clearableLinks() {
+    return owningLinks().stream()
+        .filter(link -> !(link instanceof Link.Referrer))
+        .filter(
+            link ->
+                link.columns().stream().anyMatch(column -> !column.notNull())
+                    || (link instanceof Link.Join join && !join.conditionColumns().isEmpty()))
+        .toList();
+  }
+
+  /** Whether a row may have been nobody's, or someone else's, before it got its owners. */
+  public boolean changesHands() {
+    return moves() || (!owningLinks().isEmpty() && clearableLinks().equals(owningLinks()));
+  }
+
   public boolean moves() {
     return rule.listed().moves();
   }

@@ -23,7 +23,7 @@ import java.util.Set;
  *   <li>{@code key}: one that a join goes by, and that will lead to no owner.
  *   <li>{@code cleared}: the primary key of a row that stays, with columns that must stay empty.
  *   <li>{@code unlinked}: the primary key of a row that only its stamp tied to its owner, or that
- *       could have been nobody's before it moved. A late copy of it would be nobody's.
+ *       may have changed hands. A late copy of it would be nobody's, or a former owner's.
  * </ul>
  */
 final class SweptKeys {
@@ -31,23 +31,16 @@ final class SweptKeys {
 
   private static final String RECORD =
       """
-      INSERT INTO cenotaph.swept_key
+      WITH added AS (INSERT INTO cenotaph.swept_key
       SELECT DISTINCT ON (1, 2, 3) k.attached, k.kind, k.digest, given.owner
       FROM unnest(?::text[]::tid[], ?::text[]) given (place, owner),
         LATERAL (SELECT * FROM ONLY ${table} t WHERE t.ctid = given.place OFFSET 0) t,
         LATERAL (${keys}) k (attached, kind, digest)
-      ON CONFLICT (attached, kind, digest) DO UPDATE SET owner = excluded.owner""";
+      ON CONFLICT (attached, kind, digest) DO UPDATE SET owner = excluded.owner RETURNING *)
+      INSERT INTO cenotaph.swept_batch SELECT attached, kind, owner, string_agg(digest, '') FROM added GROUP BY 1, 2, 3""";
 
   private static final String ROW_DIGEST =
       "SELECT digest FROM cenotaph_private.row_digest_sql(?, ?, ?::bigint::oid) digest WHERE digest IS NOT NULL";
-
-  /** A natural key, such as a seat's number, is given to a row of nobody's again. */
-  private static final String HAS_MADE_UP_KEY =
-      """
-      SELECT EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-        LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-        WHERE conrelid = ?::bigint::oid AND contype = 'p'
-          AND (atttypid = 'uuid'::regtype OR attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ 'nextval[(]'))""";
 
   private SweptKeys() {}
 
@@ -69,7 +62,8 @@ final class SweptKeys {
 
   /** Whether a row of the table that still has its link can be deleted with no record. */
   static boolean none(Schema schema, PersonalTable table) {
-    return !table.moves() && joined(schema, table).isEmpty();
+    return (!table.changesHands() || schema.traits(table).key().isEmpty())
+        && joined(schema, table).isEmpty();
   }
 
   private static Set<String> joined(Schema schema, PersonalTable table) {
@@ -105,7 +99,7 @@ final class SweptKeys {
               digest,
               Fates.stays(table, "t", GOING) + " AND " + Fates.marks(table, "t", GOING)));
     }
-    boolean evenIfLinked = table.moves() && sql.holds(HAS_MADE_UP_KEY, table.oid);
+
     for (String digest : sql.texts(ROW_DIGEST, table.id, "unlinked", part.oid())) {
       keys.add(
           entry(
@@ -115,7 +109,7 @@ final class SweptKeys {
               "NOT (%s OR %s)"
                   .formatted(
                       Fates.stays(table, "t", GOING),
-                      evenIfLinked
+                      table.changesHands()
                           ? "false"
                           : Quote.any(table.owningLinks(), link -> link.present("t")))));
     }

@@ -314,3 +314,21 @@ END $$;
 
 -- For a trigger that is there only for the server to track the columns that it names.
 CREATE OR REPLACE FUNCTION cenotaph_private.nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+
+-- Judges a delete as an update is judged, by the owners of one link. It is the condition of a trigger that never runs.
+-- A foreign key's action is part of someone else's write, and the context's second line is the statement that deletes.
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_stale_delete(owners text[]) RETURNS boolean LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  context text;
+BEGIN
+  IF cenotaph.sweeping() OR NOT EXISTS (SELECT FROM unnest(owners) owner WHERE cenotaph_private.generation_of(owner) > 1) THEN
+    RETURN false;
+  END IF;
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF NOT (cenotaph_private.replicating() OR cenotaph_private.carries_each_row()
+      OR pg_trigger_depth() > 0 AND split_part(context, chr(10), 2) LIKE '% WHERE $_%OPERATOR(%') THEN
+    PERFORM cenotaph_private.prove(cenotaph_private.live(owners), 'trust');
+  END IF;
+  RETURN false;
+END $$;

@@ -131,3 +131,55 @@ BEGIN
   WHERE was <> now AND (attached, kind, digest) = (table_id, 'cleared', was)
   ON CONFLICT (attached, kind, digest) DO UPDATE SET owner = excluded.owner;
 END $$;
+
+-- The name by which the team says that a table's primary keys are used again, unless it has said so.
+CREATE OR REPLACE FUNCTION cenotaph_private.key_to_accept(table_id integer, OUT name text, OUT is_a_number boolean)
+STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  SELECT conindid::regclass::text, NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid = conrelid AND attnum = ANY (conkey) AND NOT ARRAY[t.oid, typbasetype] && '{int2, int4, int8, uuid}'::regtype[]::oid[])
+  INTO name, is_a_number FROM cenotaph.attached a JOIN pg_constraint ON conrelid = a.relation AND contype = 'p' WHERE a.id = table_id;
+  name := coalesce(name, (SELECT relation || '_pkey' FROM cenotaph.attached a WHERE a.id = table_id));
+  name := CASE WHEN name NOT IN (TABLE cenotaph.accepted) THEN name END;
+END $$;
+
+-- Refuses a row with these owners that has the primary key of the former owner's. As nobody's, it is most likely a late
+-- copy. As someone else's, it may be one from before a move, unless the key is a name, which people pass on.
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_swept_row(table_id integer, owners text[], former text) RETURNS void
+STRICT LANGUAGE plpgsql AS $$
+DECLARE
+  key record := cenotaph_private.key_to_accept(table_id);
+  way_on text := format('If this table''s keys are used again on purpose, put "%s" in "accept", and attach.', key.name);
+  detail text;
+BEGIN
+  IF key.name IS NULL OR cenotaph_private.subject_of(former) IN (SELECT cenotaph_private.subject_of(o) FROM unnest(owners) o) THEN
+    RETURN;
+  ELSIF owners = '{}' THEN
+    PERFORM cenotaph_private.refuse_late(former);
+  ELSIF key.is_a_number IS NOT FALSE THEN
+    PERFORM cenotaph_private.audit_owner(nullif(owners[1], '?'), 'key_in_use', table_id);
+    RAISE 'cenotaph: this key was that of an erased subject''s row' USING ERRCODE = 'CE004', HINT = 'Fetch a new key. ' || way_on;
+  END IF;
+EXCEPTION WHEN SQLSTATE 'CE001' THEN
+  GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
+  RAISE USING MESSAGE = SQLERRM, ERRCODE = 'CE001', DETAIL = detail, HINT = 'Drop this write. ' || way_on;
+END $$;
+
+-- An owner of the hidden row that has a new row's primary key, which an insert may pass over without a word. "owners" is
+-- the SQL for those of a row t. Under a stricter isolation level, this look would make inserts conflict.
+CREATE OR REPLACE FUNCTION cenotaph_private.hidden_holder(part oid, fields anyelement, owners text, OUT owner text)
+LANGUAGE plpgsql AS $$
+DECLARE
+  same_key text := (SELECT string_agg(format('t.%1$I OPERATOR(%2$s.=) ($1).%1$I', attname, opcnamespace::regnamespace), ' AND ')
+    FROM pg_index, unnest(indkey::int2[], indclass::oid[]) k (number, class) JOIN pg_opclass c ON c.oid = class, pg_attribute
+    WHERE indrelid = part AND indisprimary AND attrelid = part AND attnum = number);
+BEGIN
+  IF same_key IS NOT NULL AND current_setting('transaction_isolation') <> 'serializable' THEN
+    EXECUTE format('SELECT (%2$s)[1] FROM ONLY %1$s t WHERE %3$s AND %2$s <@ cenotaph_private.erased(%2$s)', part::regclass, owners, same_key)
+      INTO owner USING fields;
+  END IF;
+END $$;
+
+-- The owners that table/unlinked.sql has noted for one link, or for all if the name is null. It is null if there are none.
+CREATE OR REPLACE FUNCTION cenotaph_private.noted_owners(note jsonb, link text) RETURNS text[] IMMUTABLE
+RETURN (SELECT array_agg(DISTINCT owner) FROM jsonb_each(note), jsonb_array_elements_text(value) owner WHERE (key = link) IS NOT FALSE);

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.owners;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.postgres.AttachedBank;
 import org.junit.jupiter.api.Test;
@@ -152,13 +153,16 @@ class SweptKeysTest extends AttachedBank {
 
   @ParameterizedTest
   @ValueSource(strings = {"text", "int"})
-  void aSeatThatWasSweptCanBeMadeAgain(String type) throws Exception {
+  void aSeatThatWasSweptCanBeMadeAgainOnceItsKeyIsAccepted(String type) throws Exception {
     add(
         "CREATE TABLE seats (code %s PRIMARY KEY, who text); INSERT INTO seats VALUES ('1', 'ann')"
             .formatted(type),
         "{\"name\": \"public.seats\", \"subject\": \"who\", \"moves\": true}");
     erase("ann");
 
+    assertThatThrownBy(() -> sql(app, "INSERT INTO seats VALUES ('1', NULL)"))
+        .hasMessageContaining("\"public.seats_pkey\" in \"accept\"");
+    accept("public.seats_pkey");
     assertThat(sql(app, "INSERT INTO seats VALUES ('1', NULL) RETURNING code"))
         .containsExactly("1");
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.sweep;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.postgres.AttachedBank;
@@ -148,46 +149,27 @@ class OutcomesTest extends AttachedBank {
   }
 
   @Test
-  void aTriggersCopyOfABlankedColumnGoesAndNoNewOneIsMade() throws Exception {
-    add(
+  void aTriggersCopiesOfABlankedColumnMustBeBlankedTooAndNoNewOneIsMade() throws Exception {
+    server.sql(
         """
-        CREATE TABLE users (id text PRIMARY KEY, name text, words tsvector, names text DEFAULT '', land text DEFAULT 'ER');
+        CREATE TABLE users (id text PRIMARY KEY, name text, hash text, names text DEFAULT '');
         CREATE TABLE ledger (who text REFERENCES users);
         CREATE FUNCTION index() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           IF NEW.name IS DISTINCT FROM OLD.name THEN
-            SELECT to_tsvector('simple', NEW.name) INTO NEW.words; NEW.names := concat(NEW.names, OLD.name);
+            SELECT md5(NEW.name), concat(NEW.names, OLD.name) INTO NEW.hash, NEW.names;
           END IF;
           RETURN NEW;
         END $$;
         CREATE TRIGGER index BEFORE INSERT OR UPDATE ON users FOR EACH ROW EXECUTE FUNCTION index();
-        INSERT INTO users VALUES ('cy', 'Cy O''Secret'); INSERT INTO ledger VALUES ('cy')""",
-        BLANKED.replace("\"\"", "\"erased\", \"land\": null"));
+        INSERT INTO users VALUES ('cy', 'Cy O''Secret'); INSERT INTO ledger VALUES ('cy')""");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("", BLANKED))
+        .withMessageContainingAll("public.users.hash", "public.users.names");
 
+    add("", BLANKED.replace("\"\"", "\"erased\", \"hash\": null, \"names\": null"));
     erase("cy");
 
-    assertThat(server.sql("SELECT concat(name, words, names) FROM users"))
-        .containsExactly("erased'erased':1");
-  }
-
-  @Test
-  void norIsOneMadeInAnotherForm() throws Exception {
-    add(
-        """
-        CREATE TABLE users (id text PRIMARY KEY, name text, hash text, hashes text DEFAULT '');
-        CREATE TABLE ledger (who text REFERENCES users);
-        CREATE FUNCTION hash() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-          IF NEW.name IS DISTINCT FROM OLD.name THEN
-            SELECT md5(NEW.name), concat(NEW.hashes, md5(OLD.name)) INTO NEW.hash, NEW.hashes;
-          END IF;
-          RETURN NEW;
-        END $$;
-        CREATE TRIGGER hash BEFORE INSERT OR UPDATE ON users FOR EACH ROW EXECUTE FUNCTION hash();
-        INSERT INTO users VALUES ('cy', 'Cy'); INSERT INTO ledger VALUES ('cy')""",
-        BLANKED);
-
-    erase("cy");
-
-    assertThat(server.sql("SELECT hashes FROM users WHERE hash = md5('')")).containsExactly("");
+    assertThat(server.sql("SELECT concat(name, hash, names) FROM users")).containsExactly("erased");
   }
 
   @Test

@@ -40,6 +40,7 @@ class SweepTriggersTest extends AttachedBank {
   void theSubjectsAnonymizedRowMayChange() throws Exception {
     add(BILLS, ANONYMIZED);
     server.sql(TOTAL);
+    accept("public.bills.total");
     fence("pat", 2);
 
     assertThat(List.of(sweep("pat", 2), sweep("pat", 2))).containsExactly(2L, 1L);

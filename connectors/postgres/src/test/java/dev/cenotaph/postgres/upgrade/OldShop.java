@@ -32,7 +32,7 @@ abstract class OldShop extends AttachedBank {
     return entries("shop.json");
   }
 
-  private static String entries(String file) throws IOException {
+  static String entries(String file) throws IOException {
     return Resources.toString(Resources.getResource(OldShop.class, file), UTF_8);
   }
 

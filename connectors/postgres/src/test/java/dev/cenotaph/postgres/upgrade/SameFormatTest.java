@@ -11,19 +11,26 @@ import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A database that 0.5.0 attached gets this release's code from its agent, with no attach. */
+/**
+ * A database that 0.5.0 or 0.6.0 attached gets this release's code from its agent, with no attach.
+ */
 class SameFormatTest extends OldShop {
   /** Only the version that made the dump prints a loaded view as it prints a new one. */
   private static final String CODE =
       """
       SELECT oid::regprocedure || md5(pg_get_functiondef(oid)) FROM pg_proc WHERE pronamespace::regnamespace::text ~ '^cenotaph(_private|_rules)?$'
       UNION ALL SELECT concat(oid::regclass, CASE WHEN current_setting('server_version_num') LIKE '15%' THEN md5(pg_get_viewdef(oid)) END)
-        FROM pg_class WHERE relnamespace::regnamespace::text ~ '^cenotaph' AND relkind = 'v'""";
+        FROM pg_class WHERE relnamespace::regnamespace::text ~ '^cenotaph' AND relkind = 'v'
+      UNION ALL SELECT concat_ws(' ', tgrelid::regclass, tgname, tgenabled) FROM pg_trigger WHERE NOT tgisinternal""";
 
-  @Test
-  void itServesThroughoutAndEndsAsIfItHadBeenAttached(@TempDir Path another) throws Exception {
-    load(5);
+  @ParameterizedTest
+  @ValueSource(strings = {"format-5", "release-0.6.0"})
+  void itServesThroughoutAndEndsAsIfItHadBeenAttached(String dump, @TempDir Path another)
+      throws Exception {
+    load(dump, entries("shop-with-choices.json"));
     // The dump has no privileges.
     server.sql(SharedScripts.GRANTS);
     server.sql("INSERT INTO cenotaph.impersonal VALUES ('reference', '*')");
@@ -36,9 +43,13 @@ class SameFormatTest extends OldShop {
     Connection busy = connect("app");
     sql(busy, "BEGIN; INSERT INTO orders VALUES (8, 'bob'); INSERT INTO lines VALUES (8, 8)");
 
-    assertThat(faultDetails()).isEmpty();
-
+    assertThat(faultDetails())
+        .allMatch(fault -> fault.matches("public.(orders|lines|tickets) .*by another release.*"));
     sql(busy, "INSERT INTO lines VALUES (9, 8); ROLLBACK");
+    // Only a writer holds up a new trigger.
+    sql(busy, "BEGIN; SELECT FROM orders, lines, receipts");
+    assertThat(faultDetails()).isEmpty();
+    sql(busy, "COMMIT");
     List<String> renewed = server.sql(CODE);
     assertThat(rows()).isEqualTo(before);
     assertThat(seen()).containsExactlyInAnyOrderElementsOf(server.sql("TABLE reference.seen"));

@@ -22,6 +22,7 @@ BEGIN
       END IF;
       RETURN NEW;
     END IF;
+    ${adopt}
   END IF;
 
   -- The short way, for rows whose owners were never erased.
@@ -64,8 +65,9 @@ BEGIN
     IF ${states_something} THEN
       PERFORM cenotaph_private.require_named_columns(TG_RELID);
     END IF;
-    IF ${is_unlinked} AND cenotaph_private.any_swept(${id}, 'unlinked') THEN
-      PERFORM cenotaph_private.refuse_late(cenotaph_private.swept_owner(${id}, 'unlinked', cenotaph_private.row_digest(${id}, 'unlinked', TG_RELID, NEW)));
+    -- The trigger that checks its key could not tell whether the writer has stated that the row is nobody's.
+    IF set_config('cenotaph.unlinked', (${is_unlinked})::text, true) = 'true' AND NOT cenotaph.sweeping() THEN
+      PERFORM cenotaph_private.refuse_swept_row(${id}, '{}', cenotaph_private.hidden_holder(TG_RELID, NEW, ${owners_of_t}));
     END IF;
     ${insert_steps}
     -- What a sweep's trigger inserts for nobody, under a shared parent or under a reused key may be a copy too.

@@ -2,14 +2,17 @@
 CREATE OR REPLACE FUNCTION ${function}_later() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 #variable_conflict use_variable
+DECLARE
+  parents integer;
 BEGIN
   -- The row's last owner may have been erased since it was judged.
   IF NOT cenotaph_private.replicating() AND cenotaph_private.inherit(${old_owners}, 'never', ${id}) IS NOT NULL THEN
-    IF NOT (${parent_is_there}) THEN
+    parents := ${parents};
+    IF parents = 0 THEN
       PERFORM cenotaph_private.refuse_orphan(NEW.${stamp}, ${id});
     END IF;
     PERFORM cenotaph_private.let_go_later(ROW('${link}', TG_RELID, pg_relation_filenode(TG_RELID), NEW.ctid,
-      cenotaph_private.row_digest(${id}, 'cleared', TG_RELID, NEW), jsonb_build_object(${key}), cenotaph_private.live(NEW.${stamp}), NULL));
+      cenotaph_private.row_digest(${id}, 'cleared', TG_RELID, NEW), jsonb_build_object(${key}, 'cenotaph_parents', parents), cenotaph_private.live(NEW.${stamp}), NULL));
   END IF;
   RETURN NULL;
 END ${quote};
@@ -21,7 +24,7 @@ DECLARE
   place tid;
   voice text[];
 BEGIN
-  IF NOT (SELECT ${parent_stays} FROM jsonb_to_record(link.key) was (${key_columns})) THEN
+  IF (SELECT ${parents_now} FROM jsonb_to_record(link.key) was (${key_columns})) < greatest(1, (link.key -> 'cenotaph_parents')::integer) THEN
     RETURN false;
   ELSIF link.file = pg_relation_filenode(link.part) THEN
     -- The row may have been updated since.
