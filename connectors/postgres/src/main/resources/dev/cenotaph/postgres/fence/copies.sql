@@ -30,5 +30,6 @@ BEGIN
     shown := shown + 1;
   END LOOP;
   RAISE 'a trigger may write an erased value. Change it, or attach with a rule or "accept" for %', concat(
-    array_to_string(doubtful[:shown], ', '), ' and ' || nullif(cardinality(doubtful) - shown, 0) || ' more');
+    array_to_string(doubtful[:shown], ', '), ' and ' || nullif(cardinality(doubtful) - shown, 0) || ' more')
+    USING DETAIL = array_to_string(doubtful, ', ');
 END $$;

@@ -66,8 +66,7 @@ class UnlinkedRowsTest extends AttachedBank {
   @Test
   void aRestoreForgetsNoSweptKey() throws Exception {
     add(ORDERS, RULE.formatted(false));
-    server.baseBackup();
-    sql(app, JOB + "; UPDATE orders SET who = 'ann'");
+    server.baseBackup(); sql(app, "INSERT INTO orders VALUES (1, 'ann', 'Elm'); UPDATE orders SET who = NULL");
     erase("ann");
 
     server.restoreBaseBackup(false);

@@ -22,7 +22,7 @@ class TriggerRuleTest extends AttachedBank {
       CREATE TABLE files (ticket int, name text, size int, secret boolean, at timestamptz);
       CREATE TABLE offers (id int PRIMARY KEY, who text, body text);
       CREATE TABLE chats (a text, b text, of_a text, of_b text, land text);
-      CREATE TABLE visits (id int, who text, ip inet, copy inet) PARTITION BY LIST (id);
+      CREATE TABLE visits (id int, who text, ip inet, copy inet, at timestamp) PARTITION BY LIST (id);
       CREATE TABLE visits_1 PARTITION OF visits DEFAULT;
       CREATE TABLE users (id text PRIMARY KEY, name text, former text); CREATE TABLE checks (who text REFERENCES users);
       CREATE VIEW headings WITH (security_invoker) AS SELECT title AS heading FROM tickets;
