@@ -66,7 +66,8 @@ class UnlinkedRowsTest extends AttachedBank {
   @Test
   void aRestoreForgetsNoSweptKey() throws Exception {
     add(ORDERS, RULE.formatted(false));
-    server.baseBackup(); sql(app, "INSERT INTO orders VALUES (1, 'ann', 'Elm'); UPDATE orders SET who = NULL");
+    server.baseBackup();
+    sql(app, "INSERT INTO orders VALUES (1, 'ann', 'Elm'); UPDATE orders SET who = NULL");
     erase("ann");
 
     server.restoreBaseBackup(false);

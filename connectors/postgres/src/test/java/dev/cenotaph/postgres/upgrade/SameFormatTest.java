@@ -43,8 +43,7 @@ class SameFormatTest extends OldShop {
     Connection busy = connect("app");
     sql(busy, "BEGIN; INSERT INTO orders VALUES (8, 'bob'); INSERT INTO lines VALUES (8, 8)");
 
-    assertThat(faultDetails())
-        .allMatch(fault -> fault.contains("was fenced by another release"));
+    assertThat(faultDetails()).allMatch(fault -> fault.contains("was fenced by another release"));
     sql(busy, "INSERT INTO lines VALUES (9, 8); ROLLBACK");
     // Only a writer holds up a new trigger.
     sql(busy, "BEGIN; SELECT FROM orders, lines, receipts");
