@@ -48,7 +48,7 @@ public final class TriggerRule {
   private final Map<Trigger, Reach> reaches = new LinkedHashMap<>();
   private final Map<PersonalTable, MadeColumns> made = new HashMap<>();
 
-  /** For each table whose rows are deleted, the columns that say more than a key does. */
+  /** For each table whose rows are deleted, the columns that say more than a numbered key does. */
   private final Map<PersonalTable, List<String>> deleted = new HashMap<>();
 
   public TriggerRule(Sql sql, Schema schema) throws SQLException {
@@ -67,8 +67,12 @@ public final class TriggerRule {
         deleted.put(
             table,
             table.columns().stream()
+                .filter(
+                    column ->
+                        !table.anonymizes()
+                            && !(keys.contains(column.name())
+                                && column.type().matches("smallint|integer|bigint|uuid")))
                 .map(Column::name)
-                .filter(name -> !table.anonymizes() && !keys.contains(name))
                 .toList());
       }
     }

@@ -22,6 +22,7 @@ class AwkwardNamesTest extends AttachedBank {
 
   @Test
   void everyRuleWorksWithThem() throws Exception {
+    accept("public.bills.n");
     add(
         """
         CREATE TABLE homes (id int PRIMARY KEY, %1$s);

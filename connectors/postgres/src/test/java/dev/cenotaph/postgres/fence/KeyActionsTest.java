@@ -29,7 +29,7 @@ class KeyActionsTest extends AttachedBank {
     reopenAnn();
     fence("cy", 2);
     Attachment attachment = new Attachment(config);
-    sql(app, "DELETE FROM orders");
+    sql(app, CARRYING.formatted(3, "DELETE FROM orders"));
 
     assertThatIOException()
         .isThrownBy(() -> attachment.attachAfter("UPDATE people SET id = 'cy'"))
