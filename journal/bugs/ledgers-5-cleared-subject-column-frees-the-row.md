@@ -14,7 +14,7 @@ Only a foreign key of that one column counted as leading to a parent.
 
 ## Fix
 
-With no such key, the parent is the row whose primary key is the subject's id, or that a wider key leads to. Clearing the link of a subject who has no such row now gets `CE006`.
+With no such key, the parent is the row whose primary key is the subject's id, or that a wider key leads to. The first version refused to clear the link of any subject with no such row, which an older test showed to refuse guests. It now does so only in a transaction that has written to that table.
 
 ## Cost
 

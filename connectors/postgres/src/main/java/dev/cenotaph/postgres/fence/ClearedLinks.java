@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.fence;
 
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.ForeignKey;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -37,6 +38,7 @@ final class ClearedLinks {
                 .with("key_columns", Quote.list(key(link), ClearedLinks::definition))
                 .with("stamped", Owners.stamped(link, "t", "link.owners[1]"))
                 .with("parents", parents(schema, link, "OLD"))
+                .with("may_have_gone", mayHaveGone(schema, link))
                 .with("parents_now", parents(schema, link, "was"))
                 .with("stamp", link.stamp().sql())
                 .with("has_key", link.present("t"))
@@ -76,10 +78,8 @@ final class ClearedLinks {
   }
 
   /**
-   * How many of the rows that the link leads to are there. A subject column leads to those that its
-   * foreign keys refer to, or else to those whose primary key is the subject's id, or else counts
-   * as there. A lock keeps other transactions from deleting them before the commit, where no
-   * foreign key does.
+   * How many of the rows that the link leads to are there. A lock keeps other transactions from
+   * deleting them before the commit, where no foreign key does.
    */
   private static String parents(Schema schema, Link link, String row) {
     if (link instanceof Link.Join join) {
@@ -87,33 +87,50 @@ final class ClearedLinks {
           join.target().tracked(),
           join.finds(row, "p") + (schema.enforced(join) ? "" : " FOR KEY SHARE"));
     }
-    List<String> counts =
-        schema.foreignKeys.stream()
-            .filter(key -> key.child() == link.table() && key.parentParts().isEmpty())
-            .filter(key -> key.childColumns().equals(List.of(link.name())))
-            .map(key -> ONE_IF.formatted(key.parent().tracked(), key.refers(row, "p")))
-            .toList();
-    if (counts.isEmpty()) {
-      String subject =
-          "cenotaph_private.as_target(%s::text, 1) w".formatted(link.columns().get(0).in(row));
-      counts =
-          schema.tables.stream()
-              .flatMap(table -> table.subjectLinks().stream())
-              .filter(id -> id.owns() && id.table() != link.table() && isAParent(schema, link, id))
-              .map(
-                  id ->
-                      ONE_IF.formatted(
-                          subject + ", " + id.table().tracked(),
-                          id.names("p", "w") + " FOR KEY SHARE OF p"))
-              .toList();
-    }
-    return counts.isEmpty() ? "1" : String.join(" + ", counts);
+    String subject =
+        "cenotaph_private.as_target(%s::text, 1) w, ".formatted(link.columns().get(0).in(row));
+    return "0"
+        + Quote.join(
+            ownKeys(schema, link),
+            "",
+            key -> " + " + ONE_IF.formatted(key.parent().tracked(), key.refers(row, "p")))
+        + Quote.join(
+            likelyParents(schema, link),
+            "",
+            id ->
+                " + "
+                    + ONE_IF.formatted(
+                        subject + id.table().tracked(),
+                        id.names("p", "w") + " FOR KEY SHARE OF p"));
   }
 
-  /**
-   * Whether the id is its table's primary key, or a key of several columns leads from the link to
-   * it.
-   */
+  /** With no foreign key, a subject may never have had a parent, as a guest has none. */
+  private static String mayHaveGone(Schema schema, Link link) {
+    return link instanceof Link.Join || !ownKeys(schema, link).isEmpty()
+        ? "true"
+        : Quote.any(
+            likelyParents(schema, link),
+            id -> "cenotaph_private.has_written(" + id.table().id + ")");
+  }
+
+  private static List<ForeignKey> ownKeys(Schema schema, Link link) {
+    return schema.foreignKeys.stream()
+        .filter(key -> key.child() == link.table() && key.parentParts().isEmpty())
+        .filter(key -> key.childColumns().equals(List.of(link.name())))
+        .toList();
+  }
+
+  /** The ids that a subject column leads to if it has no foreign key of its own. */
+  private static List<Link.Subject> likelyParents(Schema schema, Link link) {
+    return !ownKeys(schema, link).isEmpty()
+        ? List.of()
+        : schema.tables.stream()
+            .flatMap(table -> table.subjectLinks().stream())
+            .filter(id -> id.owns() && id.table() != link.table() && isAParent(schema, link, id))
+            .toList();
+  }
+
+  /** Whether the id is its table's primary key, or a key of several columns leads to it. */
   private static boolean isAParent(Schema schema, Link link, Link.Subject id) {
     return schema.traits(id.table()).key().equals(List.of(id.name()))
         || schema.keysTo(id.table()).stream()

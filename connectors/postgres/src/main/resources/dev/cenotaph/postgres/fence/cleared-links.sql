@@ -26,6 +26,13 @@ BEGIN
   END IF;
 END $$;
 
+-- Whether this transaction may have deleted a row of the table.
+CREATE OR REPLACE FUNCTION cenotaph_private.has_written(table_id integer) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_locks l JOIN cenotaph.member m ON m.relation::oid = l.relation
+    WHERE id = table_id AND pid = pg_backend_pid() AND mode = 'RowExclusiveLock');
+END $$;
+
 -- A transaction's rows form a chain from its setting, since a scan would make serializable ones conflict.
 CREATE OR REPLACE FUNCTION cenotaph_private.let_go_later(cleared cenotaph.cleared_link) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

@@ -45,6 +45,7 @@ class OwedRowsTest extends AttachedBank {
         CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$
         BEGIN INSERT INTO bills VALUES (2, 'open', OLD.id, OLD.holder); RETURN NULL; END $$;
         CREATE TRIGGER audit AFTER UPDATE ON pots FOR EACH ROW EXECUTE FUNCTION audit()""");
+    accept("public.bills.id", "public.bills.state");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
 
     erase("ann");

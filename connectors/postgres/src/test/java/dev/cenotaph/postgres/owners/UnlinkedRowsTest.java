@@ -90,6 +90,12 @@ class UnlinkedRowsTest extends AttachedBank {
             .formatted(key),
         "{\"name\": \"public.users\", \"subject\": \"id\"}," + RULE.formatted(true));
     sql(app, "UPDATE orders SET who = NULL WHERE id = 1");
+    if (key.isEmpty()) {
+      assertFails("CE006", app, "DELETE FROM users; UPDATE orders SET who = NULL WHERE id = 2");
+      sql(app, "UPDATE orders SET who = 'guest' WHERE id = 1");
+      sql(app, "UPDATE orders SET who = NULL WHERE id = 1");
+      erase("guest");
+    }
     sql(app, "BEGIN; UPDATE orders SET who = NULL WHERE id = 2; DELETE FROM users; COMMIT");
 
     erase("ann");
