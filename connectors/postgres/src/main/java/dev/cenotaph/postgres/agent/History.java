@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.participant.RememberedEngine.Keeper;
+import dev.cenotaph.postgres.catalog.LostMoves;
 import dev.cenotaph.postgres.catalog.Primary;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
@@ -101,9 +102,8 @@ final class History {
               requireHeir(sql);
               boolean losing = last.hadWritesThatMayBeLost(sql);
               keys.recall(sql, losing);
-              Served heir = last.passTo(sql, Primary.behind(sql, url).get(0), losing);
               recentMoves.recall(sql, losing);
-              return heir;
+              return last.passTo(sql, Primary.behind(sql, url).get(0), losing);
             });
     synchronized (this) {
       keeper = authority;
@@ -154,12 +154,14 @@ final class History {
 
   /** Whether the database would show or accept what the one before it did not. */
   boolean mustStayClosed(Sql sql) throws SQLException, IOException {
-    return !rules.follow(sql) || !past.moves.faults(sql).isEmpty();
+    return !rules.follow(sql)
+        || !past.moves.faults(sql).isEmpty()
+        || LostMoves.mayShowErasedRows(sql);
   }
 
   List<StoreFault> lostMoves(Sql sql) throws SQLException {
     List<StoreFault> toTheErased = past.moves.faults(sql);
-    return toTheErased.isEmpty() ? RecentMoves.faults(sql) : toTheErased;
+    return toTheErased.isEmpty() ? LostMoves.faults(sql) : toTheErased;
   }
 
   /** Tells the authority of any change, if this agent is in charge. It does not wait. */

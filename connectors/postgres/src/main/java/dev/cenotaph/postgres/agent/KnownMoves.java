@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres.agent;
 
 import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.LostMoves;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.sweep.Targets;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -78,7 +79,7 @@ record KnownMoves(long throughMs, List<String> givers) {
         || sql.holds("SELECT moves_through_ms >= ? FROM cenotaph.history", throughMs)) {
       return List.of();
     }
-    long allMs = Math.max(throughMs, RecentMoves.lostThroughMs(sql));
+    long allMs = Math.max(throughMs, LostMoves.throughMs(sql));
     return List.of(
         Faults.ofTheDatabase(
             PROBLEM.formatted(Instant.ofEpochMilli(throughMs), allMs, givers), true));

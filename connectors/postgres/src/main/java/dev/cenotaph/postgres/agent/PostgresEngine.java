@@ -9,6 +9,7 @@ import dev.cenotaph.participant.RememberedEngine;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.SavedProgress;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.catalog.LostMoves;
 import dev.cenotaph.postgres.catalog.SecondConnection;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.StoredIds;
@@ -99,6 +100,8 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
       WHEN MATCHED THEN UPDATE SET due_ms = CASE WHEN held THEN ms ELSE -ms END
       WHEN NOT MATCHED AND held THEN INSERT VALUES (word.position, ms)""";
 
+  private static final Duration FOR_A_MARKER_TO_OPEN = Duration.ofMillis(200);
+
   private static final Duration MOST_CONCEALING = Duration.ofSeconds(10);
 
   /**
@@ -119,6 +122,7 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
   private final History history;
   private final ErasureRecord record;
   private final Unsharing unsharing;
+  private final FenceMarkers markers = new FenceMarkers();
   private long concealedAt;
   private volatile Positions progress = Positions.NONE;
 
@@ -402,9 +406,12 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
   @Override
   public void grant(Supplier<Duration> left) throws IOException {
     history.awaitKept();
+    boolean mayOpen =
+        fences.transaction(
+            sql -> sql.holds("SELECT cenotaph.leased()") || relay(sql, FOR_A_MARKER_TO_OPEN));
     fences.transaction(
         sql -> {
-          if (history.mustStayClosed(sql)) {
+          if (!mayOpen || history.mustStayClosed(sql)) {
             return 0L;
           }
           // Every fence is in, so every undated row has been found.
@@ -442,7 +449,17 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
   @Override
   public void refuseUnconcealed() throws IOException {
     unsharing.refuseTheRest(fences, published.get());
+    if (fences.transaction(
+        sql ->
+            LostMoves.mayShowErasedRows(sql)
+                || !relay(sql, Duration.ofMillis(sql.number(PATIENCE_MS, 0))))) {
+      revoke();
+    }
     standbys.awaitReplay(fences, published.get());
+  }
+
+  private boolean relay(Sql sql, Duration patience) throws SQLException {
+    return markers.relay(sql, progress.watermark(), published.get(), patience);
   }
 
   @Override

@@ -1,49 +1,39 @@
 package dev.cenotaph.postgres.agent;
 
 import dev.cenotaph.core.Disk;
-import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.LostMoves;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.sweep.Targets;
-import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * When apps last passed rows to subjects who may still be live. A database that lacks such a move
- * serves, but a later erasure of its receiver would miss the row, and so waits for an
- * administrator. Subjects are hashed into a few groups, so that the record stays small and names
- * nobody. Any thread may call.
+ * When apps last passed rows to subjects who may still be live. A later erasure of the receiver of
+ * a move that a database lacks would miss the row, and so waits for an administrator. Subjects are
+ * hashed into a few groups, so that the record stays small and names nobody. Any thread may call.
  */
 final class RecentMoves {
   private static final String NOTE_LOST =
       """
       INSERT INTO cenotaph.move_group AS had SELECT id, at_ms, at_ms
       FROM unnest(?::integer[], ?::bigint[]) known (id, at_ms)
-      ON CONFLICT (id) DO UPDATE SET at_ms = excluded.at_ms, lost_ms = excluded.lost_ms WHERE had.at_ms < excluded.at_ms""";
+      ON CONFLICT (id) DO UPDATE SET at_ms = excluded.at_ms, lost_ms = excluded.lost_ms WHERE had.at_ms < excluded.at_ms RETURNING id""";
 
   /** A row of nobody's can gain an owner in any table, so a move on record counts too. */
-  private static final String NOTE_ALL_LOST =
-      """
-      INSERT INTO cenotaph.move_group SELECT id, at_ms, at_ms FROM generate_series(0, 63) id,
-        (SELECT greatest(max(at_ms) + 1, cenotaph.now_ms()) FROM cenotaph.move_group) newest (at_ms)
-      WHERE ? OR EXISTS (TABLE cenotaph.move_group) OR EXISTS (TABLE cenotaph.new_move)
-      ON CONFLICT (id) DO UPDATE SET at_ms = excluded.at_ms, lost_ms = excluded.lost_ms""";
+  private static final String ANY_ON_RECORD =
+      "SELECT EXISTS (TABLE cenotaph.move_group) OR EXISTS (TABLE cenotaph.new_move)";
+
+  private static final String IS_ANOTHER_HISTORY =
+      "SELECT (branch <> cenotaph_private.branch()) IS TRUE FROM cenotaph.history";
 
   private static final String MAY_BE_THEIRS =
       """
       SELECT true FROM w WHERE cenotaph_private.move_group_of(subject) IN (
         SELECT id FROM cenotaph.move_group WHERE lost_ms IS NOT NULL) LIMIT 1""";
-
-  private static final String PROBLEM =
-      """
-      may have lost its last commits from before %s in a crash, a failover or a restore, and with them a move of rows \
-      to another subject. An erasure of anyone who may have got one stays partial. Repeat any lost moves, or delete the \
-      rows if their receiver is erased, and run SELECT cenotaph.accept_lost_moves(%s)""";
 
   /** The time of each group's newest move. */
   record Saved(Map<Integer, Long> groups) {}
@@ -85,18 +75,38 @@ final class RecentMoves {
    */
   void recall(Sql sql, boolean losing) throws SQLException {
     Map<Integer, Long> groups = known.groups;
-    sql.run(
-        NOTE_LOST, groups.keySet().toArray(Integer[]::new), groups.values().toArray(Long[]::new));
-    if (losing) {
-      sql.run(
-          NOTE_ALL_LOST,
-          Schema.entries(sql).stream().anyMatch(table -> table.rule().listed().moves()));
+    boolean lacksOne =
+        !sql.texts(
+                NOTE_LOST,
+                groups.keySet().toArray(Integer[]::new),
+                groups.values().toArray(Long[]::new))
+            .isEmpty();
+    boolean hasMoves =
+        sql.holds(ANY_ON_RECORD)
+            || Schema.entries(sql).stream().anyMatch(table -> table.rule().listed().moves());
+    if (losing && (hasMoves || hasRowsToClaim(sql))) {
+      sql.run("SELECT cenotaph_private.doubt_all_moves()");
+    }
+    if (lacksOne || (losing && hasMoves && sql.holds(IS_ANOTHER_HISTORY))) {
+      sql.run("INSERT INTO cenotaph.missing_move DEFAULT VALUES ON CONFLICT DO NOTHING");
     }
   }
 
-  /** The time of the newest move that the database lacks, or 0. */
-  static long lostThroughMs(Sql sql) throws SQLException {
-    return sql.number("SELECT coalesce(max(lost_ms), 0) FROM cenotaph.move_group");
+  /** A table that cannot be read by its rule may have any. */
+  private static boolean hasRowsToClaim(Sql sql) {
+    try {
+      return sql.aside(
+          () -> {
+            for (PersonalTable table : Schema.read(sql).tables) {
+              if (LostMoves.canHappenIn(sql, table)) {
+                return true;
+              }
+            }
+            return false;
+          });
+    } catch (SQLException unreadable) {
+      return true;
+    }
   }
 
   /** Throws if the database may lack a move to any of these subjects. */
@@ -107,19 +117,7 @@ final class RecentMoves {
           """
           The database may have lost a move of rows in a crash, failover or restore. \
           Repeat lost moves, and run SELECT cenotaph.accept_lost_moves(%s)"""
-              .formatted(lostThroughMs(sql)));
+              .formatted(LostMoves.throughMs(sql)));
     }
-  }
-
-  static List<StoreFault> faults(Sql sql) throws SQLException {
-    long throughMs = lostThroughMs(sql);
-    if (throughMs == 0) {
-      return List.of();
-    }
-    String problem = PROBLEM.formatted(Instant.ofEpochMilli(throughMs), throughMs);
-    return List.of(
-        Faults.ofTheDatabase(problem, false).toBuilder()
-            .setKind(StoreFault.Kind.WRITES_LOST)
-            .build());
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.agent;
 import dev.cenotaph.postgres.catalog.Sql;
 import java.io.Closeable;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -28,7 +29,14 @@ final class StandbyWatch implements Closeable {
    */
   record Look(long epoch, long nowMs, long ticket, long heardAtNanos) {}
 
+  /** See leased_as_standby in lease.sql. The server ends the session if the agent falls silent. */
+  private static final String VOUCH =
+      "SELECT set_config('idle_session_timeout', ?::text, false), pg_advisory_lock('cenotaph.standby_ticket'::regclass::oid::integer, 0)";
+
+  private record Lease(long endsAtNanos, Duration length) {}
+
   private final String url;
+  private volatile Lease lease = new Lease(System.nanoTime(), Duration.ZERO);
   private final Thread thread;
   private volatile Optional<Look> last = Optional.empty();
 
@@ -43,12 +51,31 @@ final class StandbyWatch implements Closeable {
     return last;
   }
 
+  /** The standby serves only while this connection holds a lock there, which it does until then. */
+  void vouchUntil(long endsAtNanos, Duration length) {
+    lease = new Lease(endsAtNanos, length);
+  }
+
+  private boolean vouch(Sql sql, boolean isVouching) throws SQLException {
+    Lease given = lease;
+    boolean isLeased = given.endsAtNanos - System.nanoTime() > 0;
+    if (isLeased && !isVouching) {
+      sql.run(VOUCH, given.length.toMillis());
+    } else if (isVouching && !isLeased) {
+      sql.run("SELECT pg_advisory_unlock_all()");
+    }
+    return isLeased;
+  }
+
   private void keepLooking() {
     boolean failing = false;
     try {
       while (true) {
         try (Sql connection = Sql.connect(url, "standby", Database.CONTROL_PATIENCE_S)) {
+          boolean isVouching = false;
           while (true) {
+            boolean was = isVouching;
+            isVouching = connection.stepwise(sql -> vouch(sql, was));
             last =
                 Optional.of(
                     connection.stepwise(

@@ -91,6 +91,7 @@ final class Standbys implements Closeable {
         holder.epoch = look.epoch();
         holder.endsAtNanos +=
             Math.max(0, look.heardAtNanos() + longest.toNanos() - holder.endsAtNanos);
+        holder.watch.vouchUntil(holder.endsAtNanos, longest);
         sql.run(NOTE_END, longest.toMillis());
         sql.run(GRANT, holders.indexOf(holder), look.epoch() + look.nowMs() + lengthMs);
       }

@@ -1,8 +1,10 @@
 package dev.cenotaph.postgres.attach;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.LostMoves;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.SecondConnection;
 import dev.cenotaph.postgres.catalog.Sql;
@@ -53,7 +55,8 @@ public final class Doctor {
                 Format.requireAttached(sql);
                 sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
                 List<Finding> found = new ArrayList<>();
-                for (StoreFault fault : Drift.withAllOthers(sql, config)) {
+                for (StoreFault fault :
+                    Iterables.concat(Drift.withAllOthers(sql, config), LostMoves.faults(sql))) {
                   String problem = fault.getDetail().substring(fault.getName().length() + 1);
                   found.add(new Finding(true, fault.getName(), problem));
                 }

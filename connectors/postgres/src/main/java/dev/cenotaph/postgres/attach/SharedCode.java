@@ -31,7 +31,7 @@ public final class SharedCode {
 
   /** For an agent that takes charge. */
   public static void addTables(Sql sql) throws SQLException {
-    if (sql.holds("SELECT to_regclass('cenotaph.swept_batch') IS NULL")) {
+    if (sql.holds("SELECT to_regclass('cenotaph.missing_move') IS NULL")) {
       sql.script(
           "SET LOCAL cenotaph.changing = on;"
               + SharedScripts.ADDITIONS

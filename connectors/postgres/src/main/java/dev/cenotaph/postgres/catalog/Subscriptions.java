@@ -124,6 +124,11 @@ public final class Subscriptions {
     return schema.tables.stream().filter(table -> !fed.contains(table.id)).toList();
   }
 
+  public static List<PersonalTable> fedTables(Sql sql, Schema schema) throws SQLException {
+    List<PersonalTable> own = ownTables(sql, schema);
+    return schema.tables.stream().filter(table -> !own.contains(table)).toList();
+  }
+
   public static List<String> stoppedBy(Sql sql, Schema schema) throws SQLException {
     boolean choice = sql.holds("SELECT current_setting('server_version_num')::integer >= 160000");
     return sql.texts(

@@ -126,6 +126,24 @@ final class Sweeper {
     for (Blockers.Blocker blocker : Blockers.find(sql, schema, own, stuck, retention, "w.erased")) {
       throw new SQLException(blocker.why());
     }
+    // Its publisher's marker has come, so nothing more will arrive for these.
+    for (PersonalTable table : Subscriptions.fedTables(sql, schema)) {
+      OwnedRows.followIndexes(sql, table);
+      String left =
+          OwnedRows.select(
+              table.links,
+              table.name,
+              "1",
+              "%s && w.erased AND NOT %s"
+                  .formatted(Owners.of(table.links, "t"), Fates.kept(table, retention)));
+      if (!stuck
+          .query(sql, "SELECT FROM w, LATERAL (%s LIMIT 1) found".formatted(left), row -> true)
+          .isEmpty()) {
+        throw new SQLException(
+            table.name
+                + " has rows that its publisher's sweep has left, as after a dropped partition. If that does not pass, delete them as the agent's role");
+      }
+    }
   }
 
   /** Takes the subject out of the rows that stay. Two targets that share a row take turns. */

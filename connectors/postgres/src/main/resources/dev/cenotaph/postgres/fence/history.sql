@@ -53,5 +53,6 @@ END $$;
 -- An administrator's word that the rows whose moves a restore has undone are dealt with. The fault gives the number.
 CREATE OR REPLACE FUNCTION cenotaph.accept_lost_moves(through_ms bigint) RETURNS void LANGUAGE sql AS $$
   UPDATE cenotaph.history SET moves_through_ms = greatest(moves_through_ms, through_ms);
-  UPDATE cenotaph.move_group SET lost_ms = NULL WHERE lost_ms <= through_ms
+  UPDATE cenotaph.move_group SET lost_ms = NULL WHERE lost_ms <= through_ms;
+  DELETE FROM cenotaph.missing_move WHERE NOT EXISTS (SELECT FROM cenotaph.move_group WHERE lost_ms IS NOT NULL)
 $$;

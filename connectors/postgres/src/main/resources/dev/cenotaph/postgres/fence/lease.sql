@@ -31,7 +31,9 @@ DECLARE
 BEGIN
   FOR slot IN 0..7 LOOP
     IF cenotaph.is_running(pg_sequence_last_value(('cenotaph.standby_lease_' || slot)::regclass) - recovery) THEN
-      RETURN true;
+      -- A step of the clock could revive that lease, and a standby can write nothing to end it. So the agent also holds
+      -- this lock here until the lease's end.
+      RETURN NOT pg_try_advisory_xact_lock_shared('cenotaph.standby_ticket'::regclass::oid::integer, 0);
     END IF;
   END LOOP;
   RETURN false;

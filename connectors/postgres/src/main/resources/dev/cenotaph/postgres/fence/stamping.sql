@@ -132,6 +132,10 @@ CREATE OR REPLACE FUNCTION cenotaph_private.record_move(was text[], now text[], 
 BEGIN
   INSERT INTO cenotaph.new_move SELECT receiver, coalesce(giver, '?'), attached
   FROM unnest(now) receiver LEFT JOIN unnest(was) giver ON true WHERE receiver <> ALL (was || '{?}');
+  -- So a mere crash loses no move that an app was told of.
+  IF FOUND AND current_setting('synchronous_commit') = 'off' THEN
+    PERFORM set_config('synchronous_commit', 'local', true);
+  END IF;
 END $$;
 
 -- Refuses a change of owners that nothing has declared. Only a sweep takes an erased owner off a row.

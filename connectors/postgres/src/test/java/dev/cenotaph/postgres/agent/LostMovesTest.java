@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.protocol.StoreFaults;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +47,7 @@ class LostMovesTest extends AttachedBank {
     String fault = String.join("", faultDetails());
     assertThat(fault).contains("[bo in public.notes]");
     server.sql("DELETE FROM notes WHERE customer = 'bo'");
-    accept(fault);
+    acceptLoss(fault);
     store.engine().grant(() -> Duration.ofMinutes(1));
     assertThat(faultDetails()).isEmpty();
     assertThat(sql(app, READ)).containsExactly("note on ann");
@@ -109,7 +113,7 @@ class LostMovesTest extends AttachedBank {
     server.dump();
     new Attachment(config).attach();
     open();
-    accept(String.join("", faultDetails()));
+    acceptLoss(String.join("", faultDetails()));
     sql(app, MOVE);
     store.check();
     if (erasedFirst) {
@@ -126,7 +130,7 @@ class LostMovesTest extends AttachedBank {
     } else {
       assertThatThrownBy(() -> erase("cy")).hasMessageContaining("lost a move");
     }
-    accept(String.join("", faultDetails()));
+    acceptLoss(String.join("", faultDetails()));
     assertThat(faultDetails()).isEmpty();
   }
 
@@ -149,7 +153,7 @@ class LostMovesTest extends AttachedBank {
     restore();
 
     assertThat(sql(app, READ)).contains("note on ann");
-    accept(String.join("", faultDetails()));
+    acceptLoss(String.join("", faultDetails()));
     erase("cy");
     assertThat(sql(app, READ)).containsExactly("note on ann");
     assertThat(server.sql("TABLE cenotaph.dated_move")).isEmpty();
@@ -184,10 +188,10 @@ class LostMovesTest extends AttachedBank {
 
     assertThatThrownBy(() -> erase("cy")).hasMessageContaining("lost a move");
 
-    // No record outside the database names the row, so it shows while the erasure is partial.
-    assertThat(sql(app, READ)).contains("note on bo");
+    store.engine().refuseUnconcealed();
+    assertFails("CE002", app, READ);
     server.sql("DELETE FROM notes WHERE customer = 'bo'");
-    accept(fault);
+    acceptLoss(fault);
     open();
     assertThat(faultDetails()).isEmpty();
     assertThat(sweep("cy", 100)).isOne();
@@ -214,7 +218,7 @@ class LostMovesTest extends AttachedBank {
     store.check();
     restore();
 
-    accept(String.join("", faultDetails()));
+    acceptLoss(String.join("", faultDetails()));
 
     assertThat(faultDetails()).isEmpty();
   }
@@ -244,7 +248,8 @@ class LostMovesTest extends AttachedBank {
 
     assertThat(refusal).hasMessageContainingAll("lost a move", "crash", "accept_lost_moves");
     assertThat(sql(connect("app"), READ)).contains("note on ann");
-    accept(String.valueOf(refusal.getMessage()));
+    assertThat(new Doctor(config).examine().toString()).contains("accept_lost_moves");
+    acceptLoss(String.valueOf(refusal.getMessage()));
     assertThat(faultDetails()).isEmpty();
     sweep("cy", 100);
     assertThat(left("cy")).isZero();
@@ -277,6 +282,70 @@ class LostMovesTest extends AttachedBank {
     assertThat(catchIOException(() -> erase("ann")) != null).isEqualTo(claimed);
   }
 
+  @Test
+  void orOnceARowCouldBe() throws Exception {
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\"}");
+    sql(app, "INSERT INTO notes VALUES (NULL)");
+
+    crash();
+    open();
+
+    assertThatThrownBy(() -> erase("ann")).hasMessageContaining("lost a move");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anErasureClosesAPromotedServerButNotOneThatHasOnlyCrashed(boolean promoted)
+      throws Exception {
+    server.baseBackup();
+    sql(app, MOVE);
+    if (promoted) {
+      server.restoreBaseBackup(true);
+      server.promote();
+    } else {
+      crash();
+    }
+    open();
+    Connection reader = connect("app");
+    assertThat(sql(reader, READ)).hasSize(2);
+
+    fence("cy", 2);
+    store.engine().refuseUnconcealed();
+    store.engine().grant(() -> Duration.ofMinutes(1));
+
+    if (promoted) {
+      assertFails("CE002", reader, READ);
+      server.sql("DELETE FROM notes WHERE customer = 'bo'");
+      acceptLoss(String.join("", faultDetails()));
+      store.engine().grant(() -> Duration.ofMinutes(1));
+    }
+    assertThat(sql(reader, READ)).containsExactly("note on ann");
+  }
+
+  /** Such a copy looks like the server itself after a crash. */
+  @Test
+  void soDoesItACopyOfTheFilesThatLacksOnlyAMoveWhichNoAgentSaw() throws Exception {
+    server.baseBackup();
+    sql(app, MOVE);
+    server.restoreBaseBackup(false);
+    open();
+    fence("cy", 2);
+    store.engine().refuseUnconcealed();
+
+    List<String> isOpen = server.sql("SELECT cenotaph.leased()");
+    KnownBug.expectedToFail("ledgers-16", () -> assertThat(isOpen).containsExactly("f"));
+  }
+
+  @Test
+  void aTableThatIsLoadedAgainMayHaveLostItsMoves() throws Exception {
+    server.dumpTable("notes");
+    sql(app, MOVE);
+    server.sql("TRUNCATE notes");
+    server.restoreDataOf("public");
+
+    assertThatThrownBy(() -> erase("cy")).hasMessageContaining("lost a move");
+  }
+
   private void crash() throws IOException {
     server.kill();
     server.boot();
@@ -290,7 +359,7 @@ class LostMovesTest extends AttachedBank {
     assertThatThrownBy(() -> erase("cy")).hasMessageContaining("yet to record");
   }
 
-  private void accept(String fault) throws Exception {
+  private void acceptLoss(String fault) throws Exception {
     server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
   }
 

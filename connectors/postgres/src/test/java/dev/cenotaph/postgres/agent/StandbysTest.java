@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Sleepers;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.TestServer;
@@ -101,9 +102,8 @@ class StandbysTest extends AttachedBank {
     }
   }
 
-  /** Nothing on a standby can write, so nothing there can end a lease for good. */
   @Test
-  void oneWhoseClockIsSteppedBackShowsAnErasureOnlyUntilItHasReplayedIt() throws Exception {
+  void oneWhoseClockIsSteppedBackStaysClosedUntilItHasReplayedAnErasure() throws Exception {
     try (TestServer standby = server.newStandby()) {
       standby.useFalseClock();
       try (Connection reader = standby.connect("app")) {
@@ -113,9 +113,12 @@ class StandbysTest extends AttachedBank {
         report("ann");
         assertFails("CE002", reader, NOTES);
 
+        await()
+            .atMost(LONG)
+            .until(
+                () -> standby.sql("SELECT 1 FROM pg_locks WHERE locktype = 'advisory'").isEmpty());
         standby.offsetClock(Duration.ofSeconds(-30));
-
-        assertThat(sql(reader, NOTES)).contains("ann");
+        assertFails("CE002", reader, NOTES);
         assertThat(sql(app, NOTES)).containsExactly("bo");
         standby.sql("SELECT pg_wal_replay_resume()");
         await().atMost(LONG).until(() -> standby.sql("TABLE cenotaph.fence").contains("ann"));
@@ -143,6 +146,22 @@ class StandbysTest extends AttachedBank {
       assertThat(standby.sql("SELECT relrowsecurity FROM pg_class WHERE relname = 'cards'"))
           .containsExactly("t");
       assertThat(new Doctor(config).examine().toString()).doesNotContain("may not have replayed");
+    }
+  }
+
+  @Test
+  void oneThatLacksANewTablesFenceShowsNoErasedRow() throws Exception {
+    server.sql(
+        "CREATE TABLE cards (who text); INSERT INTO cards VALUES ('ann'); GRANT ALL ON cards TO app");
+    try (TestServer standby = server.newStandby();
+        Connection reader = standby.connect("app")) {
+      list(standby);
+      pause(standby);
+      add("", CARDS);
+      report("ann");
+
+      List<String> shown = sql(reader, "SELECT who FROM cards");
+      KnownBug.expectedToFail("ledgers-18", () -> assertThat(shown).isEmpty());
     }
   }
 

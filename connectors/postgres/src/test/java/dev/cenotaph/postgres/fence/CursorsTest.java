@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.fence;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.ResultSet;
 import java.sql.Statement;
@@ -68,6 +69,20 @@ class CursorsTest extends AttachedBank {
     }
 
     assertThat(seen).containsExactly("bo", "cy", "di", "ed");
+  }
+
+  @Test
+  void soDoesOneThatHasCopiedItsRows() throws Exception {
+    sql(app, "DECLARE held CURSOR WITH HOLD FOR SELECT label FROM cards");
+    sql(
+        app,
+        "BEGIN; DECLARE sorted CURSOR FOR SELECT label FROM cards ORDER BY label DESC; MOVE sorted");
+    erase("ann");
+
+    for (String cursor : List.of("held", "sorted")) {
+      List<String> rest = sql(app, "FETCH ALL " + cursor);
+      KnownBug.expectedToFail("ledgers-20", () -> assertThat(rest).doesNotContain("ann"));
+    }
   }
 
   @Test

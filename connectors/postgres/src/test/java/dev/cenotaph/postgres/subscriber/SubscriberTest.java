@@ -98,6 +98,37 @@ class SubscriberTest extends AttachedBank {
   }
 
   @Test
+  void itClosesWhileItMayLackAMoveToAnErasedSubject() throws Exception {
+    sql(app, "INSERT INTO carts VALUES (1, 'guest'), (2, 'di')");
+    copy.subscribe();
+    copy.pause();
+    sql(app, "UPDATE carts SET who = 'cy' WHERE id = 1");
+    for (AttachedBank bank : List.of(this, copy)) {
+      bank.fence("cy", 2);
+      bank.store.engine().refuseUnconcealed();
+    }
+    copy.store.engine().grant(() -> MINUTE);
+    assertFails("CE002", copy.app, "TABLE carts");
+
+    copy.catchUp();
+    copy.store.engine().grant(() -> MINUTE);
+
+    assertThat(sql(copy.app, "SELECT id FROM carts")).containsExactly("2");
+  }
+
+  @Test
+  void itNamesATableWithRowsThatItsPublisherNoLongerHas() throws Exception {
+    copy.subscribe();
+    copy.plant("carts (id, who, cenotaph_generation)", "(1, 'cy', 1)");
+    erase("cy");
+    copy.catchUp();
+
+    assertThatIOException()
+        .isThrownBy(() -> copy.erase("cy"))
+        .withMessageContaining("public.carts has rows");
+  }
+
+  @Test
   void itConfirmsOnlyAfterThePublishersSweepThoughItHasNoRowYet() throws Exception {
     copy.subscribe();
     sql(app, "BEGIN; INSERT INTO carts VALUES (1, 'ed')");

@@ -3,6 +3,9 @@
 CREATE OR REPLACE FUNCTION ${check_key}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
+  IF current_setting('check_function_bodies') = 'off' THEN
+    PERFORM cenotaph_private.note_reload(TG_RELID);
+  END IF;
   IF cenotaph_private.any_swept(${id}, 'unlinked') AND NOT (cenotaph.sweeping() OR cenotaph_private.replicating()) THEN
     PERFORM cenotaph_private.refuse_swept_row(${id}, ${new_owners}, cenotaph_private.swept_owner(${id}, 'unlinked',
       cenotaph_private.row_digest(${id}, 'unlinked', TG_RELID, NEW)));
