@@ -87,8 +87,7 @@ final class ClearedLinks {
           join.target().tracked(),
           join.finds(row, "p") + (schema.enforced(join) ? "" : " FOR KEY SHARE"));
     }
-    String subject =
-        "cenotaph_private.as_target(%s::text, 1) w, ".formatted(link.columns().get(0).in(row));
+    
     return "0"
         + Quote.join(
             ownKeys(schema, link),
@@ -99,19 +98,20 @@ final class ClearedLinks {
             "",
             id ->
                 " + "
-                    + ONE_IF.formatted(
-                        subject + id.table().tracked(),
-                        id.names("p", "w") + " FOR KEY SHARE OF p"));
+                    + oneIfThere(id, link, row));
   }
 
   /** With no foreign key, a subject may never have had a parent, as a guest has none. */
   private static String mayHaveGone(Schema schema, Link link) {
-    return link instanceof Link.Join || !ownKeys(schema, link).isEmpty()
-        ? "true"
-        : Quote.any(
-            likelyParents(schema, link),
-            id -> "cenotaph_private.has_written(" + id.table().id + ")");
-  }
+ return link instanceof Link.Join || !ownKeys(schema, link).isEmpty() ? "parents = 0"
+  : Quote.any(likelyParents(schema, link), id -> "(%s = 0 AND cenotaph_private.has_written(%s))".formatted(oneIfThere(id, link, "OLD"), id.table().id));
+}
+
+private static String oneIfThere(Link.Subject id, Link link, String row) {
+ return ONE_IF.formatted(
+   "cenotaph_private.as_target(%s::text, 1) w, %s".formatted(link.columns().get(0).in(row), id.table().tracked()),
+   id.names("p", "w") + " FOR KEY SHARE OF p");
+}
 
   private static List<ForeignKey> ownKeys(Schema schema, Link link) {
     return schema.foreignKeys.stream()

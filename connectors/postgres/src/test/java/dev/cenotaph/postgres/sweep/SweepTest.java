@@ -37,7 +37,7 @@ class SweepTest extends AttachedBank {
             "",
             """
             UPDATE public.accounts SET name = 'changed' WHERE customer = OLD.customer;
-            INSERT INTO public.notes VALUES (OLD.customer, OLD.memo), ('bo', 'one fewer')"""));
+            INSERT INTO public.notes VALUES (OLD.customer, OLD.memo), ('bo', 'one fewer')""")); accept("public.notes.body");
     fence("ann", 2);
 
     assertThat(sweep("ann", 100)).isEqualTo(62);

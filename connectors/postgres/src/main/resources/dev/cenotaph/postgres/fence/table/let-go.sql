@@ -8,7 +8,7 @@ BEGIN
   -- The row's last owner may have been erased since it was judged.
   IF NOT cenotaph_private.replicating() AND cenotaph_private.inherit(${old_owners}, 'never', ${id}) IS NOT NULL THEN
     parents := ${parents};
-    IF parents = 0 AND ${may_have_gone} THEN
+    IF ${may_have_gone} THEN
       PERFORM cenotaph_private.refuse_orphan(NEW.${stamp}, ${id});
     END IF;
     PERFORM cenotaph_private.let_go_later(ROW('${link}', TG_RELID, pg_relation_filenode(TG_RELID), NEW.ctid,
