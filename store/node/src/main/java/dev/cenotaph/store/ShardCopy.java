@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import com.google.common.base.Joiner;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.StoredRow;
@@ -30,6 +31,7 @@ import dev.cenotaph.store.split.SplitHost;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -312,8 +314,9 @@ public final class ShardCopy implements Store, Closeable {
     } catch (IOException e) {
       return e.getMessage();
     }
-    if (context.backups().all().size() > context.backups().restorable().size()) {
-      return "It has backups that were set aside, in " + context.layout().backups();
+    List<Path> aside = context.backups().keptAside();
+    if (!aside.isEmpty()) {
+      return "It has backups that were set aside, in " + Joiner.on(" and ").join(aside);
     }
     return role.whyIrreplaceable();
   }
@@ -379,9 +382,7 @@ public final class ShardCopy implements Store, Closeable {
     } catch (RowDamage.Refusal e) {
       LOG.debug("No backup is taken: {}", e.getMessage());
     }
-    if (context.damage().readingIsDue()) {
-      role.incarnation().damage();
-    }
+    role.incarnation().checkIfDue();
   }
 
   /** One scrub that succeeds is enough, even if it found a backup clean and left it as it was. */

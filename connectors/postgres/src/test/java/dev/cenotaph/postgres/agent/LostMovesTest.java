@@ -296,10 +296,7 @@ class LostMovesTest extends AttachedBank {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anErasureClosesAPromotedServerButNotOneThatHasOnlyCrashed(boolean promoted)
-      throws Exception {
-    server.baseBackup();
-    sql(app, MOVE);
-    if (promoted) {
+      throws Exception { if (promoted) { server.baseBackup(); } sql(app, MOVE); if (promoted) {
       server.restoreBaseBackup(true);
       server.promote();
     } else {

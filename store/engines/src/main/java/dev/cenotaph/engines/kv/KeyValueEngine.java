@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 
 /**
  * One row for each subject and key, in RocksDB. An entry's key is made by {@link RowKeys}, and its
@@ -45,7 +46,7 @@ public final class KeyValueEngine implements RowEngine {
   private final Batch batch;
   private final Sweeper sweeper;
   private final Staging staging;
-  private final Path folder;
+  private final LongSupplier freeBytes;
   private final BorrowedValues borrowed;
   private final ReadsInProgress reads = new ReadsInProgress();
 
@@ -53,7 +54,11 @@ public final class KeyValueEngine implements RowEngine {
   private final Lock turn = new ReentrantLock(true);
 
   public KeyValueEngine(Path folder) throws IOException {
-    this.folder = folder;
+    this(folder, folder.toFile()::getUsableSpace);
+  }
+
+  KeyValueEngine(Path folder, LongSupplier freeBytes) throws IOException {
+    this.freeBytes = freeBytes;
     borrowed = new BorrowedValues(folder);
     rocks = new Rocks(folder, List.of(ROWS));
     rows = rocks.table(ROWS);
@@ -106,6 +111,11 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
+  public boolean metDamage() {
+    return rocks.metDamage();
+  }
+
+  @Override
   public RowScan rawScan() {
     RowScan scan = new KeyValueScan(rocks, rows, batch, staging);
     return scan.removingBy(found -> inTurn(() -> scan.remove(found)));
@@ -130,13 +140,13 @@ public final class KeyValueEngine implements RowEngine {
     releaseAll();
     // Reading the segments in order brings them into the page cache for the reads at random.
     var unused = borrowed.sums.hold();
-    new Room(folder.toFile()::getUsableSpace)
+    var mover = new ValueMover(rocks, rows, staging, borrowed.segments, turn);
+    new Room(freeBytes)
         .use(
-            borrowed.sums.bytes(),
+            mover.bytesThrough(last, throttle),
             "move values from the write log into the table",
             () -> {
-              new ValueMover(rocks, rows, staging, borrowed.segments, turn)
-                  .moveThrough(last, throttle);
+              mover.moveThrough(last, throttle);
               flush();
             });
     borrowed.sums.forgetThrough(last);

@@ -9,6 +9,7 @@ import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -101,6 +102,12 @@ public record CopyContext(
     return layout.writeLog(identity.store(), new LendingRule(this)::allows);
   }
 
+  /** Whether nothing but the copy's own log and backups could mend its rows. */
+  boolean isOnlyCopy() {
+    return identity.store().primary() == null
+        && peers.copiesOf(identity.shard()).size() < StoreSpec.REPLICATED;
+  }
+
   /** A new connection to another node, which the caller shuts down. */
   public ManagedChannel dial(String node) {
     NodeSpec found =
@@ -136,7 +143,10 @@ public record CopyContext(
     if (found != null && (mendable || !backups.restorable().stream().allMatch(Backup::isDamaged))) {
       throw new RowDamage.Refusal(found);
     }
-    Backup taken = backups.take(engine, applied.get());
+    Backup taken =
+        isOnlyCopy()
+            ? backups.takeApart(engine, applied.get())
+            : backups.take(engine, applied.get());
     if (found != null) {
       taken.markDamaged();
     }
