@@ -87,31 +87,32 @@ final class ClearedLinks {
           join.target().tracked(),
           join.finds(row, "p") + (schema.enforced(join) ? "" : " FOR KEY SHARE"));
     }
-    
+
     return "0"
         + Quote.join(
             ownKeys(schema, link),
             "",
             key -> " + " + ONE_IF.formatted(key.parent().tracked(), key.refers(row, "p")))
-        + Quote.join(
-            likelyParents(schema, link),
-            "",
-            id ->
-                " + "
-                    + oneIfThere(id, link, row));
+        + Quote.join(likelyParents(schema, link), "", id -> " + " + oneIfThere(id, link, row));
   }
 
   /** With no foreign key, a subject may never have had a parent, as a guest has none. */
   private static String mayHaveGone(Schema schema, Link link) {
- return link instanceof Link.Join || !ownKeys(schema, link).isEmpty() ? "parents = 0"
-  : Quote.any(likelyParents(schema, link), id -> "(%s = 0 AND cenotaph_private.has_written(%s))".formatted(oneIfThere(id, link, "OLD"), id.table().id));
-}
+    return link instanceof Link.Join || !ownKeys(schema, link).isEmpty()
+        ? "parents = 0"
+        : Quote.any(
+            likelyParents(schema, link),
+            id ->
+                "(%s = 0 AND cenotaph_private.has_written(%s))"
+                    .formatted(oneIfThere(id, link, "OLD"), id.table().id));
+  }
 
-private static String oneIfThere(Link.Subject id, Link link, String row) {
- return ONE_IF.formatted(
-   "cenotaph_private.as_target(%s::text, 1) w, %s".formatted(link.columns().get(0).in(row), id.table().tracked()),
-   id.names("p", "w") + " FOR KEY SHARE OF p");
-}
+  private static String oneIfThere(Link.Subject id, Link link, String row) {
+    return ONE_IF.formatted(
+        "cenotaph_private.as_target(%s::text, 1) w, %s"
+            .formatted(link.columns().get(0).in(row), id.table().tracked()),
+        id.names("p", "w") + " FOR KEY SHARE OF p");
+  }
 
   private static List<ForeignKey> ownKeys(Schema schema, Link link) {
     return schema.foreignKeys.stream()

@@ -296,7 +296,12 @@ class LostMovesTest extends AttachedBank {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anErasureClosesAPromotedServerButNotOneThatHasOnlyCrashed(boolean promoted)
-      throws Exception { if (promoted) { server.baseBackup(); } sql(app, MOVE); if (promoted) {
+      throws Exception {
+    if (promoted) {
+      server.baseBackup();
+    }
+    sql(app, MOVE);
+    if (promoted) {
       server.restoreBaseBackup(true);
       server.promote();
     } else {

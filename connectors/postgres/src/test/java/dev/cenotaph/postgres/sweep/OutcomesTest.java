@@ -54,7 +54,8 @@ class OutcomesTest extends AttachedBank {
         """
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
           'BEGIN UPDATE tickets SET news = OLD.name, files = files - 1 WHERE id = OLD.ticket; RETURN NULL; END';
-        CREATE TRIGGER note AFTER DELETE ON files FOR EACH ROW EXECUTE FUNCTION note()"""); accept("public.tickets.files");
+        CREATE TRIGGER note AFTER DELETE ON files FOR EACH ROW EXECUTE FUNCTION note()""");
+    accept("public.tickets.files");
     assertThat(faultDetails()).isEmpty();
 
     erase("ann");

@@ -37,7 +37,8 @@ class SweepTest extends AttachedBank {
             "",
             """
             UPDATE public.accounts SET name = 'changed' WHERE customer = OLD.customer;
-            INSERT INTO public.notes VALUES (OLD.customer, OLD.memo), ('bo', 'one fewer')""")); accept("public.notes.body");
+            INSERT INTO public.notes VALUES (OLD.customer, OLD.memo), ('bo', 'one fewer')"""));
+    accept("public.notes.body");
     fence("ann", 2);
 
     assertThat(sweep("ann", 100)).isEqualTo(62);

@@ -101,9 +101,10 @@ class SweepTriggersTest extends AttachedBank {
     add(BILLS, ANONYMIZED);
     server.sql(
         FUNCTION.formatted("INSERT INTO notes VALUES (NEW.customer, to_jsonb(OLD))")
-            + "CREATE TRIGGER theirs AFTER UPDATE ON bills FOR EACH ROW EXECUTE FUNCTION theirs()"); accept("public.notes.body");
+            + "CREATE TRIGGER theirs AFTER UPDATE ON bills FOR EACH ROW EXECUTE FUNCTION theirs()");
+    accept("public.notes.body");
 
-erase("pat");
+    erase("pat");
     assertThat(server.sql("SELECT body FROM notes")).containsOnly("note on ann", "note on bo");
   }
 
