@@ -1,6 +1,7 @@
 """Gated sends and polls for confluent-kafka, which only this module needs."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -12,9 +13,11 @@ from confluent_kafka import (
     Message,
     Producer,
     TopicPartition,
+    libversion,
 )
 
 from ._ids import is_id
+from ._kafka_account import Account, Partition, Stretch, account_of, at, offset_of, partition_of
 from .errors import CenotaphError, Refused, Unavailable
 from .gate import Gate, Verdict
 
@@ -22,6 +25,8 @@ _HEADER = "cenotaph"
 _PROBE_HEADER = "cenotaph-probe"
 _MOST_PER_CALL = 10_000
 _MOST_TRIES = 4
+# In older releases an error or an event moves a consumer's position past a record.
+_OLDEST_LIBRDKAFKA = 0x020D0200
 
 # A broker refuses a record whose stamp has grown too old, and the rest of its batch with it.
 _TURNED_AWAY = {"INVALID_TIMESTAMP", "INVALID_RECORD", "_INVALID_DIFFERENT_RECORD"}
@@ -54,7 +59,8 @@ class Incoming(NamedTuple):
 class Polled:
     records: list[Incoming]
     next_offsets: list[TopicPartition]
-    """What to store or commit afterwards. They are past the records that were left out."""
+    """What to store or commit afterwards. They are past the records that were left out, and their
+    metadata tells the hub what the group has been given."""
 
     def __iter__(self) -> Iterator[Incoming]:
         return iter(self.records)
@@ -97,8 +103,9 @@ class KafkaGate:
         """
         outcomes = _Outcomes()
         waiting: Sequence[int] = range(len(records))
-        for tries in range(_MOST_TRIES):
-            parts = [waiting[at : at + _MOST_PER_CALL] for at in _starts(waiting)]
+        # A record that was turned away is judged again even if it is not repeated, for the audit.
+        for tries in range(_MOST_TRIES + 1):
+            parts = [waiting[first : first + _MOST_PER_CALL] for first in _starts(waiting)]
             try:
                 answers = [self._judge([records[index] for index in part]) for part in parts]
             except CenotaphError as error:
@@ -107,9 +114,10 @@ class KafkaGate:
                 outcomes.unsent.update(dict.fromkeys(waiting, error))
                 break
             for part, answer in zip(parts, answers, strict=True):
-                outcomes.hand(producer, records, part, answer)
-            while len(outcomes.sent) + len(outcomes.unsent) < len(records):
-                producer.flush(0.1)
+                outcomes.unsent.update((part[n], why) for n, why in answer.refusals.items())
+                if tries < _MOST_TRIES:
+                    outcomes.hand(producer, records, part, answer)
+            outcomes.await_reports(producer, len(records))
             waiting = sorted(i for i, why in outcomes.unsent.items() if _was_turned_away(why))
             if not waiting:
                 break
@@ -123,15 +131,15 @@ class KafkaGate:
             self._gate.remember([(one.subject, one.generation) for one in records], None)
             raise
         doubted = {
-            at: (one.subject, one.generation)
-            for at, (one, generation) in enumerate(zip(records, now.generations, strict=True))
+            n: (one.subject, one.generation)
+            for n, (one, generation) in enumerate(zip(records, now.generations, strict=True))
             if one.generation != generation
             or generation % 2 == 0
             or type(one.generation) is not int
         }
         verdicts = self._gate.judge(list(doubted.values()))[0] if doubted else []
         judged = zip(doubted, verdicts, strict=True)
-        refusals = {at: _refusal(verdict) for at, verdict in judged if not verdict.accepted}
+        refusals = {n: _refusal(verdict) for n, verdict in judged if not verdict.accepted}
         return _Answer(refusals, now.stamp, now.closed)
 
     def poll(
@@ -146,27 +154,27 @@ class KafkaGate:
         If it raises, the consumer is back where it was. `subject_of` says whose a record is that
         was sent before its producer used the gate. It counts as generation 1.
         """
-        _require_own_offsets(consumer)
-        polled = consumer.consume(most, timeout_s)
-        messages = [message for message in polled if not message.error()]
+        _require_sound(consumer)
+        account = account_of(consumer)
         try:
+            polled = account.consume(most, timeout_s)
             for error in filter(None, (message.error() for message in polled)):
                 if error.code() != KafkaError._PARTITION_EOF:
                     raise KafkaException(error)
-            return self._screen(consumer, messages, subject_of, _positions(consumer))
+            return self._screen(account, [one for one in polled if not one.error()], subject_of)
         except BaseException:
-            firsts = {_place(message): message for message in reversed(messages)}
-            for message in firsts.values():
-                _go_back(consumer, message)
+            # If that fails, no later poll goes on before it has succeeded.
+            with suppress(KafkaException):
+                account.go_back()
             raise
 
     def _screen(
         self,
-        consumer: Consumer,
+        account: Account,
         messages: list[Message],
         subject_of: Callable[[Message], str | None],
-        passed: dict[tuple[str, int], TopicPartition],
     ) -> Polled:
+        passed = account.positions()
         owners = [_owner(message, subject_of) for message in messages]
         subjects = list({owner[0]: None for owner in owners if owner})
         generations: dict[str, int] = {}
@@ -174,10 +182,10 @@ class KafkaGate:
             some = subjects[first : first + _MOST_PER_CALL]
             generations.update(zip(some, self._gate.screen(some).generations, strict=True))
         live: list[Incoming] = []
-        lasts: dict[tuple[str, int], Message] = {}
-        stops: dict[tuple[str, int], Message] = {}
+        given: dict[Partition, list[Message]] = {}
+        stops: dict[Partition, Message] = {}
         for message, owner in zip(messages, owners, strict=True):
-            place = _place(message)
+            place = partition_of(message)
             if place in stops:
                 continue
             judged = _header(message, _PROBE_HEADER) is not None if owner is None else True
@@ -189,16 +197,19 @@ class KafkaGate:
                     # It may be from before the subject's erasure, or from after the reopening.
                     judged = False
             if judged:
-                lasts[place] = message
-            elif place in lasts:
+                given.setdefault(place, []).append(message)
+            elif place in given:
                 stops[place] = message
             else:
-                raise UnlabelledRecord(*place, _offset(message))
-        for message in stops.values():
-            _go_back(consumer, message)
-        ends = {place: _at(last, 1) for place, last in lasts.items()} | passed
-        ends |= {place: _at(message) for place, message in stops.items()}
-        return Polled(live, list(ends.values()))
+                # A record that is raised has been given too, so a seek past it skips nothing.
+                account.enter({place: Stretch([message], at(message, 1))})
+                raise UnlabelledRecord(*place, offset_of(message))
+        ends = {place: at(some[-1], 1) for place, some in given.items()} | passed
+        for place, message in stops.items():
+            ends[place] = at(message)
+            account.seek(ends[place])
+        stretches = {place: Stretch(given.get(place, []), end) for place, end in ends.items()}
+        return Polled(live, account.close(stretches))
 
 
 class _Answer(NamedTuple):
@@ -219,9 +230,8 @@ class _Outcomes:
     ) -> None:
         refusals, stamp, closed = answer
         produce, ended, unsent = producer.produce, self._ended, self.unsent
-        for at, index in enumerate(part):
-            if at in refusals:
-                unsent[index] = refusals[at]
+        for n, index in enumerate(part):
+            if n in refusals:
                 continue
             if index in unsent:
                 del unsent[index]
@@ -238,6 +248,15 @@ class _Outcomes:
                 except KafkaException as error:
                     unsent[index] = error
                 break
+
+    def await_reports(self, producer: Producer, records: int) -> None:
+        drained = False
+        while len(self.sent) + len(self.unsent) < records:
+            if drained:
+                why = ValueError("The producer gave no report. Unset delivery.report.only.error")
+                for index in set(range(records)) - self.sent.keys():
+                    self.unsent.setdefault(index, why)
+            drained = producer.flush(0.1) == 0
 
     def _ended(self, index: int, error: KafkaError | None, message: Message) -> None:
         if error is None:
@@ -272,8 +291,13 @@ def _first_failure(outcomes: Iterable[Message | Exception]) -> Exception | None:
     return next((one for one in failures if not isinstance(one, Refused)), None)
 
 
-def _require_own_offsets(consumer: Consumer) -> None:
-    """Otherwise a commit in the background could pass over records that got no verdict."""
+def _require_sound(consumer: Consumer) -> None:
+    """Otherwise a commit could pass over records that got no verdict."""
+    name, number = libversion()
+    if number < _OLDEST_LIBRDKAFKA:
+        raise ValueError(
+            f"librdkafka {name} can skip a record. Install confluent-kafka 2.13.2 or later"
+        )
     try:
         consumer.store_offsets(offsets=[])
     except KafkaException as error:
@@ -299,31 +323,3 @@ def _owner(
             return labelled, int(parts[0])
     subject = subject_of(message) if _header(message, _PROBE_HEADER) is None else None
     return (subject, None) if subject is not None and is_id(subject) else None
-
-
-def _place(message: Message) -> tuple[str, int]:
-    return message.topic() or "", message.partition() or 0
-
-
-def _offset(message: Message) -> int:
-    return message.offset() or 0
-
-
-def _at(message: Message, ahead: int = 0) -> TopicPartition:
-    """With the leader's epoch, a commit from before a log lost its end can be told apart."""
-    epoch = message.leader_epoch()
-    return TopicPartition(
-        *_place(message), _offset(message) + ahead, leader_epoch=-1 if epoch is None else epoch
-    )
-
-
-def _positions(consumer: Consumer) -> dict[tuple[str, int], TopicPartition]:
-    """A position also passes aborted records. A seek or a new assignment leaves none."""
-    positions = consumer.position(consumer.assignment())
-    return {(one.topic, one.partition): one for one in positions if one.offset >= 0}
-
-
-def _go_back(consumer: Consumer, message: Message) -> None:
-    """A partition that has been taken away is read again from its last commit anyway."""
-    if _place(message) in {(one.topic, one.partition) for one in consumer.assignment()}:
-        consumer.seek(_at(message))

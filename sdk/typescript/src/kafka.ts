@@ -30,9 +30,11 @@ export interface Outgoing extends Content {
   generation: number;
 }
 
-/** A producer or a transaction. */
+type Stamped = Content & { timestamp: string };
+
+/** A producer or a transaction. One that wraps it must pass on `messages` itself, and the answer. */
 export interface KafkaSender {
-  send(record: { topic: string; messages: (Content & { timestamp: string })[] }): Promise<unknown>;
+  send(record: { topic: string; messages: Stamped[] }): Promise<unknown>;
 }
 
 export interface KafkaMessage {
@@ -91,26 +93,34 @@ export class KafkaGate {
 
   async #send(producer: KafkaSender, topic: string, records: readonly Outgoing[]) {
     const refusals = new Map<Outgoing, Refused>();
-    for (let tries = 1; ; tries++) {
-      const asked = records.filter((record) => !refusals.has(record));
-      const { stamp, closed } = await this.#judge(asked, refusals);
-      const messages = asked
-        .filter((record) => !refusals.has(record))
-        .map(({ subject, generation, key, value, partition, headers }) => ({
-          key,
-          value,
-          partition,
-          timestamp: `${stamp}`,
-          headers: { ...headers, [HEADER]: `${generation} ${closed} ${subject}` },
-        }));
+    let unsent = [...records];
+    let failure: unknown;
+    let mayRepeat = true;
+    // A record that was turned away is judged again even if it is not repeated, for the audit.
+    for (let tries = 1; unsent.length > 0; tries++) {
+      const { stamp, closed } = await this.#judge(unsent, refusals);
+      if (tries > MOST_TRIES || !mayRepeat) throw failure;
+      unsent = unsent.filter((record) => !refusals.has(record));
+      if (unsent.length === 0) break;
+      const messages = unsent.map(({ subject, generation, key, value, partition, headers }) => ({
+        key,
+        value,
+        partition,
+        timestamp: `${stamp}`,
+        headers: { ...headers, [HEADER]: `${generation} ${closed} ${subject}` },
+      }));
       try {
-        if (messages.length > 0) await producer.send({ topic, messages });
-        return records.map((record) => refusals.get(record) ?? null);
+        const skipped = await sendOnce(producer, topic, messages);
+        unsent = unsent.filter((_, index) => skipped.has(messages[index]!));
+        failure = new CenotaphError(`No broker has confirmed some of the records for ${topic}`);
       } catch (error) {
+        if (!wasTurnedAway(error)) throw error;
+        failure = error;
         // The batches of a transaction's other partitions would be sent twice.
-        if (tries === MOST_TRIES || "commit" in producer || !wasTurnedAway(error)) throw error;
+        mayRepeat = !("commit" in producer);
       }
     }
+    return records.map((record) => refusals.get(record) ?? null);
   }
 
   /** Only the records that the screen leaves in doubt go to the gate, which audits them. */
@@ -180,6 +190,30 @@ export class KafkaGate {
     }
     return readings;
   }
+}
+
+/**
+ * Gives the messages for whose partition no broker answered. When KafkaJS retries, it leaves out
+ * each broker that has answered once, even if that one has since become a failed partition's leader.
+ *
+ * It has no call that tells a message's partition. But it sorts the messages into partitions with
+ * their array's `reduce`, at each try. So this notes the first sorting, and gives that every time.
+ */
+async function sendOnce(producer: KafkaSender, topic: string, messages: Stamped[]) {
+  type Sorted = Record<string, Stamped[]>;
+  let sorted: Sorted | undefined;
+  const reduce = (sort: (into: Sorted, message: Stamped) => Sorted, into: Sorted) => {
+    const isSorting = JSON.stringify(into) === "{}";
+    return isSorting ? (sorted ??= messages.reduce(sort, into)) : messages.reduce(sort, into);
+  };
+  const watched = Object.defineProperty([...messages], "reduce", { value: reduce });
+  const answers = await producer.send({ topic, messages: watched });
+  if (!Array.isArray(answers) || answers.length === 0) {
+    throw new CenotaphError("The producer gave no broker's answer. It must not use acks: 0");
+  }
+  const answered = new Set(answers.map((one: { partition: number } | null) => one?.partition));
+  const skipped = Object.entries(sorted ?? {}).filter(([partition]) => !answered.has(+partition));
+  return new Set(skipped.flatMap(([, some]) => some));
 }
 
 const isTombstone = (generation: number) => generation % 2 === 0;

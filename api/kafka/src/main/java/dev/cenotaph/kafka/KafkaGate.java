@@ -67,7 +67,8 @@ public final class KafkaGate {
 
   /**
    * Polls, and then leaves out the records of erased subjects and of ended generations. If it
-   * throws, the consumer is back where it was, so no commit passes over a record.
+   * throws, the consumer is back where it was, so no commit passes over a record. A record that
+   * cannot be deserialized is thrown only if its subject is live.
    *
    * @throws GateException if no hub answers
    * @throws UnlabelledRecordException if a partition's next record was not sent through a gate

@@ -63,7 +63,7 @@ public final class Sending<K, V> {
         } catch (ExecutionException e) {
           Throwable cause = e.getCause() == null ? e : e.getCause();
           outcomes[one.index] = new Outcome.Failed(cause);
-          if (wasTurnedAway(cause) && tries < MOST_TRIES) {
+          if (wasTurnedAway(cause)) {
             stale.add(one.index);
           }
         }
@@ -125,6 +125,10 @@ public final class Sending<K, V> {
 
   private void hand(int index, HubGate.Verdict verdict, HubGate.Answer answer) {
     if (verdict.accepted()) {
+      if (tries > MOST_TRIES) {
+        // It was judged again only so that a refusal is audited, and stays failed.
+        return;
+      }
       try {
         handed.add(new Handed(index, producer.send(labelled(records.get(index), answer))));
       } catch (KafkaException | IllegalStateException e) {
