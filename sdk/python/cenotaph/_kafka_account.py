@@ -77,6 +77,7 @@ class Account:
         self._judged: dict[Partition, _Place] = {}
         self._before: dict[Partition, TopicPartition] = {}
         self._owed: dict[Partition, TopicPartition] = {}
+        self._sought: dict[Partition, TopicPartition] = {}
         # Whether the consumer may have passed records that nobody has seen.
         self._blind = False
 
@@ -84,6 +85,7 @@ class Account:
         """Unless `close` follows, `go_back` undoes it. That is tried again here."""
         self.go_back()
         self._before = self.positions()
+        self._sought = {one: to for one, to in self._sought.items() if one not in self._before}
         # A signal or a callback that raises makes the client drop what it has gathered.
         self._blind = True
         polled = self.consumer.consume(most, timeout_s)
@@ -108,6 +110,7 @@ class Account:
         """A partition that has been taken away is read again from its last commit anyway."""
         if place in self.consumer.assignment():
             self.consumer.seek(place)
+            self._sought[place.topic, place.partition] = place
 
     def _starts_of_lost_poll(self) -> dict[Partition, TopicPartition]:
         """Where a start is not known, it repeats records rather than lose one."""
@@ -117,10 +120,11 @@ class Account:
             if partition not in self._before or now.offset != self._before[partition].offset
         }
         log_starts = self._log_starts(moved)
-        known = self._last_places([one for one in moved if one not in self._before])
+        known = self._sought | self._before
+        guessed = self._last_places([one for one in moved if one not in known])
         starts = {}
         for partition, now in moved.items():
-            start = self._before.get(partition) or TopicPartition(*partition, known[partition].next)
+            start = known.get(partition) or TopicPartition(*partition, guessed[partition].next)
             in_range = log_starts[partition] <= start.offset < now
             starts[partition] = (
                 start if in_range else TopicPartition(*partition, log_starts[partition])

@@ -9,65 +9,70 @@ import dev.cenotaph.hub.connector.Fences;
 import dev.cenotaph.hub.connector.Job;
 import dev.cenotaph.hub.connector.Job.Fault;
 import dev.cenotaph.hub.connector.StoreFailure;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sweeping hub's work on some topics. It keeps nothing across a restart, and so begins by
  * reading every header that they hold.
  */
-final class Cleaner {
-  static final int BYTES_PER_FETCH = 1 << 20;
-
+final class Cleaner implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final long STALLED_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int TRIMS_PER_LIMIT = 30;
   private static final int MOST_REMEMBERED_POINTS = 1024;
 
+  /** How much longer than two of the topics' limits another hub may take to close a fence. */
+  private static final long CLOSING_SLACK_MS = Duration.ofSeconds(20).toMillis();
+
+  /** Fences that some partition has yet to be clean of, and when this hub had closed them. */
+  private record Awaited(Fences closed, long sinceMs) {}
+
   private final KafkaSettings settings;
   private final Job job;
   private final Prober prober;
-  private final Admin admin;
-  private final Consumer<ByteBuffer, ByteBuffer> headers;
-  private final Edges edges;
+  private final Contact contact;
   private final Trimmer trimmer;
   private final Map<TopicPartition, PartitionLog> logs =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
   private final Map<String, Optional<Fences>> named = new HashMap<>();
+  private Readers readers;
+  private @Nullable Awaited awaited;
   private String cannotTrim = "";
   private long trimmedAt = System.nanoTime() - Duration.ofDays(1).toNanos();
   private long roundsSeen;
 
-  Cleaner(
-      KafkaSettings settings,
-      Job job,
-      Prober prober,
-      Trimmer trimmer,
-      Admin admin,
-      Consumer<ByteBuffer, ByteBuffer> headers,
-      Edges edges) {
+  Cleaner(KafkaSettings settings, Job job, Prober prober, Trimmer trimmer, Contact contact) {
     this.settings = settings;
     this.job = job;
     this.prober = prober;
     this.trimmer = trimmer;
-    this.admin = admin;
-    this.headers = headers;
-    this.edges = edges;
+    this.contact = contact;
+    readers = new Readers(contact.clients());
+  }
+
+  @Override
+  public void close() {
+    readers.close();
   }
 
   void run() throws StoreFailure, InterruptedException {
@@ -77,10 +82,19 @@ final class Cleaner {
     }
   }
 
-  /** What is closed is taken first, so every write that it shuts out precedes these offsets. */
+  /**
+   * What is closed is taken first, so every write that it shuts out precedes this view of the
+   * topics, and these offsets.
+   */
   private void look() throws StoreFailure, InterruptedException {
-    Topics topics = Topics.describe(admin, settings.topics());
-    Optional<Fences> closed = prober.closedFor(topics).flatMap(job::at);
+    FencePoint earlier = prober.closed().orElse(FencePoint.START);
+    Topics topics = contact.topics(settings.topics());
+    Optional<Fences> closed =
+        prober
+            .closedFor(topics)
+            .map(now -> now.position() <= earlier.position() ? now : earlier)
+            .flatMap(job::at);
+    Admin admin = contact.admin();
     Set<TopicPartition> all = topics.partitions().keySet();
     Map<TopicPartition, Long> firsts = Clients.offsets(admin, all, OffsetSpec.earliest());
     Map<TopicPartition, Long> ends = Clients.offsets(admin, all, OffsetSpec.latest());
@@ -97,15 +111,25 @@ final class Cleaner {
     if (closed.isPresent()) {
       lookAtOldest(closed.get());
       lookAtEmpty(closed.get(), ends);
+      if (awaited == null || behind(awaited.closed).isEmpty()) {
+        awaited = behind(closed.get()).isEmpty() ? null : new Awaited(closed.get(), job.stamps().nowMs());
+      }
     }
     job.report(report(topics, closed.map(Fences::point).orElse(FencePoint.START)));
     trimIfDue(topics);
   }
 
   /** A partition that is new, or has gone back, is read from its first offset. */
+  @SuppressWarnings("ReferenceEquality") // The same brokers may have changed and changed back.
   private void follow(Topics topics, Map<TopicPartition, Long> firsts) {
     logs.keySet().retainAll(firsts.keySet());
-    if (!headers.assignment().equals(firsts.keySet())) {
+    if (readers.clients() != contact.clients()) {
+      readers.close();
+      readers = new Readers(contact.clients());
+    }
+    Consumer<Void, Void> headers = readers.headers();
+    Set<TopicPartition> followed = headers.assignment();
+    if (!followed.equals(firsts.keySet())) {
       headers.assign(firsts.keySet());
     }
     firsts.forEach(
@@ -113,11 +137,13 @@ final class Cleaner {
           PartitionLog log = logs.get(partition);
           var id = requireNonNull(topics.partitions().get(partition)).topicId();
           if (log == null || !log.topicId.equals(id) || first < log.first()) {
-            boolean rewound = log != null && log.topicId.equals(id);
-            logs.put(partition, new PartitionLog(id, first, job.confirmed(), rewound));
+            logs.put(partition, new PartitionLog(id, first, job.confirmed()));
             headers.seek(partition, first);
           } else {
             log.startsAt(first);
+            if (!followed.contains(partition)) {
+              headers.seek(partition, log.next());
+            }
           }
         });
   }
@@ -125,25 +151,28 @@ final class Cleaner {
   /** False if a partition has to be read afresh first. */
   private boolean readThrough(Map<TopicPartition, Long> ends)
       throws StoreFailure, InterruptedException {
+    Set<TopicPartition> unread = new HashSet<>(ends.keySet());
+    Predicate<TopicPartition> isRead =
+        partition -> logOf(partition).next().offset() >= requireNonNull(ends.get(partition));
+    unread.removeIf(isRead);
     long movedAt = System.nanoTime();
     try {
-      for (TopicPartition partition : ends.keySet()) {
-        while (headers.position(partition) < ends.get(partition)) {
-          if (!job.open()) {
-            throw new InterruptedException();
-          }
-          long before = headers.position(partition);
-          read(headers.poll(POLL));
-          if (headers.position(partition) != before) {
-            movedAt = System.nanoTime();
-          } else if (System.nanoTime() - movedAt > STALLED_NANOS) {
-            throw new StoreFailure("Kafka gives no records of " + partition, true);
-          }
+      while (!unread.isEmpty()) {
+        if (!job.open()) {
+          throw new InterruptedException();
+        }
+        Set<TopicPartition> moved = read(POLL);
+        if (!Collections.disjoint(unread, moved)) {
+          movedAt = System.nanoTime();
+          moved.stream().filter(isRead).forEach(unread::remove);
+        } else if (System.nanoTime() - movedAt > STALLED_NANOS) {
+          throw new StoreFailure("Kafka gives no records of " + unread.iterator().next(), true);
         }
       }
       // A log that has lost its end may give those offsets to other records.
       if (!ends.isEmpty()) {
-        read(headers.poll(Duration.ZERO));
+        ends.keySet().forEach(readers.headers()::position);
+        read(Duration.ZERO);
       }
       return true;
     } catch (OffsetOutOfRangeException e) {
@@ -153,11 +182,18 @@ final class Cleaner {
     }
   }
 
-  private void read(ConsumerRecords<ByteBuffer, ByteBuffer> records) {
-    for (TopicPartition partition : records.partitions()) {
-      PartitionLog log = logOf(partition);
-      records.records(partition).forEach(record -> log.read(record, this::fencesNamed));
-    }
+  /** Gives the partitions that have moved. */
+  private Set<TopicPartition> read(Duration wait) {
+    ConsumerRecords<Void, Void> records = readers.headers().poll(wait);
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) -> {
+              PartitionLog log = logOf(partition);
+              records.records(partition).forEach(record -> log.read(record, this::fencesNamed));
+              log.wasReadUpTo(next);
+            });
+    return records.nextOffsets().keySet();
   }
 
   private Optional<Fences> fencesNamed(String closed) {
@@ -169,15 +205,15 @@ final class Cleaner {
 
   /** Every dead record precedes the oldest that calls its fence closed, and so has left. */
   private void lookAtOldest(Fences closed) {
-    Map<TopicPartition, PartitionLog> moved =
-        Maps.filterValues(logs, log -> isBehind(log, closed) && log.hasUnreadOldest());
-    edges
+    var moved = Maps.filterValues(behind(closed), PartitionLog::hasUnreadOldest);
+    readers
+        .stored()
         .at(Map.copyOf(Maps.transformValues(moved, PartitionLog::first)))
-        .closed()
+        .next()
         .forEach(
-            (partition, text) -> {
-              logOf(partition).oldestWasRead();
-              fencesNamed(text).ifPresent(logOf(partition)::isCleanThrough);
+            (partition, oldest) -> {
+              logOf(partition).oldestWasRead(oldest.record().stamp());
+              fencesNamed(oldest.closed()).ifPresent(logOf(partition)::isCleanThrough);
             });
   }
 
@@ -188,13 +224,13 @@ final class Cleaner {
   private void lookAtEmpty(Fences closed, Map<TopicPartition, Long> ends)
       throws StoreFailure, InterruptedException {
     Map<TopicPartition, Long> beyond = new HashMap<>();
-    logs.forEach(
+    behind(closed).forEach(
         (partition, log) -> {
-          if (isBehind(log, closed) && !log.holdsRecords()) {
+          if (!log.holdsRecords()) {
             beyond.put(partition, requireNonNull(ends.get(partition)) + 1);
           }
         });
-    Clients.offsets(admin, edges.at(beyond).outOfRange(), OffsetSpec.earliest())
+    Clients.offsets(contact.admin(), readers.stored().at(beyond).outOfRange(), OffsetSpec.earliest())
         .forEach(
             (partition, first) -> {
               if (first == logOf(partition).first()) {
@@ -203,8 +239,8 @@ final class Cleaner {
             });
   }
 
-  private static boolean isBehind(PartitionLog log, Fences closed) {
-    return log.clean().position() < closed.point().position();
+  private Map<TopicPartition, PartitionLog> behind(Fences closed) {
+    return Maps.filterValues(logs, log -> log.clean().position() < closed.point().position());
   }
 
   private PartitionLog logOf(TopicPartition partition) {
@@ -219,7 +255,7 @@ final class Cleaner {
         (partition, log) -> {
           log.addFoundTo(found);
           faultsOf(partition, log)
-              .forEach(fault -> faults.merge(fault.name(), fault, Cleaner::worse));
+              .forEach(fault -> faults.putIfAbsent(fault.name(), fault));
         });
     List<Fault> all = new ArrayList<>(topics.faults());
     all.addAll(faults.values());
@@ -227,6 +263,13 @@ final class Cleaner {
       prober
           .troubleWith(topics)
           .ifPresent(why -> all.add(new Fault("(" + why + ")", "The hub keeps trying.", false)));
+    }
+    if (all.isEmpty() && anotherHubLags(topics)) {
+      all.add(
+          new Fault(
+              "(a hub that the producers use cannot probe the brokers)",
+              "Its records do not show that older ones have left. Look for \"Cannot watch\" in the hubs' logs, and let that hub reach every broker. Erasures go on once those records have left.",
+              /* mayHoldErasedRows= */ false));
     }
     FencePoint clean =
         logs.values().stream()
@@ -237,8 +280,13 @@ final class Cleaner {
     return new Job.Report(clean, found, all, waitingFor(topics));
   }
 
-  private static Fault worse(Fault first, Fault other) {
-    return other.mayHoldErasedRows() && !first.mayHoldErasedRows() ? other : first;
+  /** Whether records that were sent long after this hub had closed a fence do not call it closed. */
+  private boolean anotherHubLags(Topics topics) {
+    if (awaited == null) {
+      return false;
+    }
+    long dueMs = awaited.sinceMs + 2 * topics.limitMs() + CLOSING_SLACK_MS;
+    return behind(awaited.closed).values().stream().anyMatch(log -> log.beginsAfter(dueMs));
   }
 
   private static List<Fault> faultsOf(TopicPartition partition, PartitionLog log) {
@@ -250,7 +298,7 @@ final class Cleaner {
               "Nobody can tell whose they are. Have every producer use the gate. Erasures go on once those records have left "
                   + partition
                   + " and the other partitions.",
-              log.rewound));
+              /* mayHoldErasedRows= */ true));
     }
     if (log.holdsUnlisted()) {
       faults.add(
@@ -280,8 +328,15 @@ final class Cleaner {
     roundsSeen = rounds;
     trimmedAt = System.nanoTime();
     try {
-      trimmer.trim(admin, logs, Maps.toMap(logs.keySet(), headers::position));
-      cannotTrim = "";
+      Trimmer.Plan plan = trimmer.plan(contact.admin(), readers, logs);
+      if (!plan.before().isEmpty()) {
+        job.requireLeave();
+        var records = Maps.transformValues(plan.before(), RecordsToDelete::beforeOffset);
+        Clients.await(contact.admin().deleteRecords(records).all(), "trim the topics");
+      }
+      cannotTrim = plan.obstacles().stream().sorted().findFirst().map(", but "::concat).orElse("");
+    } catch (Job.NoLeave e) {
+      cannotTrim = ", and for " + e.getMessage();
     } catch (StoreFailure e) {
       cannotTrim = ", but " + e.getMessage();
     }

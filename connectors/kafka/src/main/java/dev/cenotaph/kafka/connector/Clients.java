@@ -1,9 +1,11 @@
 package dev.cenotaph.kafka.connector;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
 import dev.cenotaph.hub.connector.StoreFailure;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,12 +19,13 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,13 +41,26 @@ record Clients(Map<String, String> given) {
     return Admin.create(with(Map.of("default.api.timeout.ms", PATIENCE_MS)));
   }
 
-  /** It sees aborted records too, since their bytes are there all the same. */
-  Consumer<ByteBuffer, ByteBuffer> reader(int bytesPerPartition) {
+  /** The same, but they first ask one of these brokers. */
+  Clients through(Set<Node> brokers) {
+    Map<String, String> settings = new HashMap<>(given);
+    settings.put(
+        "bootstrap.servers",
+        brokers.stream()
+            .map(broker -> HostAndPort.fromParts(broker.host(), broker.port()).toString())
+            .collect(joining(",")));
+    // A broker's own name must not be replaced by another, which its certificate may lack.
+    settings.remove("client.dns.lookup");
+    return new Clients(settings);
+  }
+
+  /** Its records have nothing but the gate's headers. */
+  Consumer<Void, Void> reader(int bytesPerPartition, IsolationLevel isolation) {
     return new KafkaConsumer<>(
         with(
             Map.of(
                 "isolation.level",
-                "read_uncommitted",
+                isolation.toString(),
                 "auto.offset.reset",
                 "none",
                 "allow.auto.create.topics",
@@ -60,9 +76,9 @@ record Clients(Map<String, String> given) {
                 "receive.buffer.bytes",
                 -1,
                 "max.poll.records",
-                10_000)),
-        new ByteBufferDeserializer(),
-        new ByteBufferDeserializer());
+                500)),
+        new LabelOnly(),
+        new LabelOnly());
   }
 
   /** It sends nothing before a flush, so that one partition's records share one batch. */

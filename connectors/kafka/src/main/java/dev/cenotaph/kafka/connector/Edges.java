@@ -1,7 +1,7 @@
 package dev.cenotaph.kafka.connector;
 
 import dev.cenotaph.kafka.Label;
-import java.nio.ByteBuffer;
+import dev.cenotaph.kafka.Receipt.Mark;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 
-/** Looks at what partitions have at one offset each. */
-record Edges(Consumer<ByteBuffer, ByteBuffer> consumer) {
+/** Looks for partitions' next records from one offset each. */
+record Edges(Consumer<Void, Void> consumer) {
   static final int BYTES_PER_FETCH = 16 << 10;
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -24,21 +25,44 @@ record Edges(Consumer<ByteBuffer, ByteBuffer> consumer) {
   private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * @param closed what the next record's header calls closed, or nothing if it has no header
+   * @param closed what the record's header calls closed, or nothing if it has no header
+   */
+  record Edge(Mark record, String closed) {}
+
+  /**
+   * @param passed how far a partition was read with no record
    * @param outOfRange the partitions whose leader's log does not reach the offset, or begins later
    */
-  record Seen(Map<TopicPartition, String> closed, Set<TopicPartition> outOfRange) {}
+  record Seen(
+      Map<TopicPartition, Edge> next,
+      Map<TopicPartition, Long> passed,
+      Set<TopicPartition> outOfRange) {}
 
   Seen at(Map<TopicPartition, Long> offsets) {
-    Seen seen = new Seen(new HashMap<>(), new HashSet<>());
-    consumer.assign(offsets.keySet());
+    return between(offsets, Map.of());
+  }
+
+  /** It stops looking in a partition that has no record before its offset in {@code ends}. */
+  Seen between(Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> ends) {
+    Seen seen = new Seen(new HashMap<>(), new HashMap<>(), new HashSet<>());
+    Set<TopicPartition> left = new HashSet<>(offsets.keySet());
+    consumer.assign(left);
     offsets.forEach(consumer::seek);
     long heardAt = System.nanoTime();
-    while (seen.closed.size() + seen.outOfRange.size() < offsets.size()
-        && System.nanoTime() - heardAt < QUIET_NANOS) {
+    while (!left.isEmpty() && System.nanoTime() - heardAt < QUIET_NANOS) {
       Set<TopicPartition> answered = poll(seen);
       if (!answered.isEmpty()) {
-        consumer.pause(answered);
+        for (TopicPartition one : answered) {
+          Long passed = seen.passed.get(one);
+          if (seen.next.containsKey(one)
+              || seen.outOfRange.contains(one)
+              || passed == null
+              || passed >= ends.getOrDefault(one, Long.MAX_VALUE)) {
+            left.remove(one);
+          }
+        }
+        // A partition that was only paused would keep its half-unpacked batch.
+        consumer.assign(left);
         heardAt = System.nanoTime();
       }
     }
@@ -48,17 +72,29 @@ record Edges(Consumer<ByteBuffer, ByteBuffer> consumer) {
 
   private Set<TopicPartition> poll(Seen seen) {
     try {
-      ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL);
-      for (TopicPartition partition : records.partitions()) {
-        Label label = Label.of(records.records(partition).get(0).headers());
-        seen.closed.put(partition, label == null ? "" : label.closed());
-      }
-      return records.partitions();
+      ConsumerRecords<Void, Void> records = consumer.poll(POLL);
+      records
+          .nextOffsets()
+          .forEach(
+              (partition, next) -> {
+                if (records.records(partition).isEmpty()) {
+                  seen.passed.put(partition, next.offset());
+                } else {
+                  seen.next.put(partition, edgeOf(records.records(partition).get(0)));
+                }
+              });
+      return records.nextOffsets().keySet();
     } catch (LogTruncationException e) {
       return e.partitions();
     } catch (OffsetOutOfRangeException e) {
       seen.outOfRange.addAll(e.partitions());
       return e.partitions();
     }
+  }
+
+  private static Edge edgeOf(ConsumerRecord<?, ?> record) {
+    Label label = Label.of(record.headers());
+    return new Edge(
+        new Mark(record.offset(), record.timestamp()), label == null ? "" : label.closed());
   }
 }

@@ -35,14 +35,18 @@ final class KafkaStore implements BackgroundStore {
   private final Prober prober;
   private final Trimmer trimmer;
 
+  /** Those of the view that the prober is trying. Guarded by the prober. */
+  private Clients probing;
+
   KafkaStore(KafkaSettings settings, StoreLevel level) {
     this.settings = settings;
     this.level = level;
     clients = new Clients(settings.client());
+    probing = clients;
     trimmer = new Trimmer(settings);
     prober =
         new Prober(
-            (topics, stamps) -> Probe.refusals(clients, topics.partitions().keySet(), stamps));
+            (topics, stamps) -> Probe.refusals(probing, topics.partitions().keySet(), stamps));
   }
 
   /** A probe is sent only once, and a topic that has just been made may have no leader yet. */
@@ -71,6 +75,7 @@ final class KafkaStore implements BackgroundStore {
                 .map(fault -> fault.name() + ". " + fault.detail())
                 .collect(joining(" ")));
       }
+      Contact.controllers(admin);
       Probe.refusals(clients, topics.partitions().keySet(), List.of());
     } catch (KafkaException | InterruptedException e) {
       throw Clients.failure("connect to Kafka", e);
@@ -97,10 +102,11 @@ final class KafkaStore implements BackgroundStore {
   /** A tenant that is being replaced may still be watching the same store. */
   @Override
   public void watch(Post post) throws StoreFailure, InterruptedException {
-    try (Admin admin = clients.admin()) {
+    try (Contact contact = new Contact(clients, post)) {
       while (true) {
-        Topics topics = Topics.describe(admin, settings.topics());
+        Topics topics = contact.topics(settings.topics());
         synchronized (prober) {
+          probing = contact.clients();
           prober.step(topics, post.stamps());
         }
         post.rest(LOOK);
@@ -112,10 +118,9 @@ final class KafkaStore implements BackgroundStore {
 
   @Override
   public void clean(Job job) throws StoreFailure, InterruptedException {
-    try (Admin admin = clients.admin();
-        var headers = clients.reader(Cleaner.BYTES_PER_FETCH);
-        var edges = clients.reader(Edges.BYTES_PER_FETCH)) {
-      new Cleaner(settings, job, prober, trimmer, admin, headers, new Edges(edges)).run();
+    try (Contact contact = new Contact(clients, job);
+        Cleaner cleaner = new Cleaner(settings, job, prober, trimmer, contact)) {
+      cleaner.run();
     } catch (KafkaException e) {
       throw Clients.failure("read the topics", e);
     }

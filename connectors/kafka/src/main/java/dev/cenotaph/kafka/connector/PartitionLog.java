@@ -23,12 +23,13 @@ final class PartitionLog {
 
   private record Dead(long records, long lastOffset) {}
 
+  /** A group's last bare commit, and the one that it replaced if that was lower. */
+  private record Commits(long last, long followed) {}
+
   final Uuid topicId;
 
-  /** Whether the partition was seen to go back, so that it may hold what had left. */
-  final boolean rewound;
-
   private final Map<Owner, Dead> dead = new HashMap<>();
+  private final Map<String, Commits> commits = new HashMap<>();
 
   /** The first offset that was read of each leader's epoch. */
   private final NavigableMap<Integer, Long> epochs = new TreeMap<>();
@@ -47,17 +48,19 @@ final class PartitionLog {
   private FencePoint clean = FencePoint.START;
   private String lastClosed = "";
   private int lastEpoch = -1;
+  private OffsetAndMetadata next;
   private long first;
   private long lastRecord = NONE;
   private long lastUnlabelled = NONE;
   private long lastUnlisted = NONE;
   private long oldestReadAt = NONE;
+  private long oldestStampMs;
 
   /** {@code confirmed} has the erasures of which no record at all should be left. */
-  PartitionLog(Uuid topicId, long first, Fences confirmed, boolean rewound) {
+  PartitionLog(Uuid topicId, long first, Fences confirmed) {
     this.topicId = topicId;
     this.first = first;
-    this.rewound = rewound;
+    next = new OffsetAndMetadata(first);
     strictest = confirmed;
   }
 
@@ -118,7 +121,7 @@ final class PartitionLog {
   }
 
   /**
-   * A commit names the epoch of the last record that its consumer read. If a later leader's records
+   * A bare commit names the epoch of the last record that its consumer read. If a later leader's records
    * begin before its offset, the log was cut short there, and the consumer will go back for them. A
    * consumer that names none does not go back, so its commit stops at what it may have skipped.
    */
@@ -128,6 +131,33 @@ final class PartitionLog {
     }
     Map.Entry<Integer, Long> later = epochs.higherEntry(commit.leaderEpoch().get());
     return later == null ? commit.offset() : Math.min(later.getValue(), commit.offset());
+  }
+
+  /**
+   * The same, once the log has reached {@code end}. A recreated topic gives an epoch out again, and
+   * a consumer that has outlived the old one commits once more before it goes back. So a commit
+   * with an epoch counts only when a later one has followed it, or nothing is left to read.
+   */
+  long reachOf(String group, OffsetAndMetadata commit, long end) {
+    long offset = commit.offset();
+    Commits seen =
+        commits.merge(
+            group,
+            new Commits(offset, NONE),
+            (was, now) ->
+                was.last == offset ? was : was.last < offset ? new Commits(offset, was.last) : now);
+    long reach = reachOf(commit);
+    boolean atEnd = offset >= end || (offset > lastRecord && next.offset() >= end);
+    return commit.leaderEpoch().isEmpty() || atEnd || reach < offset ? reach : seen.followed;
+  }
+
+  /** Where the hub's reading goes on. */
+  OffsetAndMetadata next() {
+    return next;
+  }
+
+  void wasReadUpTo(OffsetAndMetadata offset) {
+    next = offset;
   }
 
   long first() {
@@ -160,8 +190,14 @@ final class PartitionLog {
     return holdsRecords() && oldestReadAt != first;
   }
 
-  void oldestWasRead() {
+  void oldestWasRead(long stampMs) {
     oldestReadAt = first;
+    oldestStampMs = stampMs;
+  }
+
+  /** Whether the oldest record that was looked at is later than this, and the log has records. */
+  boolean beginsAfter(long stampMs) {
+    return holdsRecords() && oldestStampMs > stampMs;
   }
 
   boolean holdsUnlabelled() {

@@ -2,8 +2,12 @@ package dev.cenotaph.kafka.connector;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.Table;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.kafka.Receipt;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,85 +15,102 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the records that all of a topic's named consumer groups have committed. A log that loses
- * its end gives those offsets to other records, so a commit counts only as far as it is known to be
- * of the present log. It outlasts a {@link Cleaner}, which any silence of Kafka ends.
+ * Works out which records all of a topic's named consumer groups have been given. A commit with a
+ * {@link Receipt} counts as far as that proves. A <em>bare</em> one is the group's word, and counts
+ * as far as it is likely to be of the present log, since one that loses its end gives those offsets
+ * to other records. It outlasts a {@link Cleaner}, which any silence of Kafka ends.
  */
 final class Trimmer {
-  private record Reader(String group, TopicPartition partition) {}
+  /**
+   * @param before for each partition that can be trimmed, the first offset that must stay
+   * @param obstacles why others cannot, each with the way on
+   */
+  record Plan(Map<TopicPartition, Long> before, List<String> obstacles) {}
 
   private final KafkaSettings settings;
 
-  /** Commits that were seen ahead of their log. Each counts as none until it is replaced. */
-  private volatile Map<Reader, OffsetAndMetadata> stray = Map.of();
+  /** Bare commits that were seen ahead of their log. Each counts as none until it is replaced. */
+  private volatile Table<String, TopicPartition, OffsetAndMetadata> stray = ImmutableTable.of();
 
   Trimmer(KafkaSettings settings) {
     this.settings = settings;
   }
 
-  /**
-   * It goes no further than the hub has read, so that a lapse is seen.
-   *
-   * @throws StoreFailure also if it could not go by a commit, once it has trimmed by the others
-   */
-  void trim(Admin admin, Map<TopicPartition, PartitionLog> logs, Map<TopicPartition, Long> read)
+  /** It goes no further than the hub has read, so that a lapse is seen. */
+  Plan plan(Admin admin, Readers readers, Map<TopicPartition, PartitionLog> logs)
       throws StoreFailure, InterruptedException {
-    Map<Reader, OffsetAndMetadata> commits = commits(admin, logs.keySet());
+    Table<String, TopicPartition, OffsetAndMetadata> commits = commits(admin, logs.keySet());
+    Plan plan = new Plan(new HashMap<>(), new ArrayList<>());
     if (commits.isEmpty()) {
-      return;
+      return plan;
     }
     var ends = Clients.places(admin, logs.keySet(), OffsetSpec.latest());
-    Map<Reader, OffsetAndMetadata> ahead =
-        Map.copyOf(
-            Maps.filterEntries(
-                commits,
-                commit ->
-                    commit.getValue().equals(stray.get(commit.getKey()))
-                        || isAhead(
-                            commit.getValue(),
-                            requireNonNull(ends.get(commit.getKey().partition)))));
-    stray = ahead;
-    Map<TopicPartition, Long> furthest = new HashMap<>();
-    Maps.filterValues(commits, commit -> commit.leaderEpoch().isEmpty())
-        .forEach((reader, commit) -> furthest.merge(reader.partition, commit.offset(), Math::max));
-    furthest.forEach(
-        (partition, offset) -> requireNonNull(logs.get(partition)).consumersAreAt(offset));
-    commits.keySet().removeAll(ahead.keySet());
-    Map<TopicPartition, RecordsToDelete> done = new HashMap<>();
+    Table<String, TopicPartition, Long> reaches = HashBasedTable.create();
+    Table<String, TopicPartition, Receipts.Claim> claims = HashBasedTable.create();
+    Table<String, TopicPartition, OffsetAndMetadata> ahead = HashBasedTable.create();
     logs.forEach(
         (partition, log) -> {
-          long committed =
-              groupsOf(partition).stream()
-                  .map(group -> commits.get(new Reader(group, partition)))
-                  .mapToLong(commit -> commit == null ? 0 : log.reachOf(commit))
-                  .min()
-                  .orElse(0);
-          long before = Math.min(committed, read.getOrDefault(partition, 0L));
-          if (before > log.first()) {
-            done.put(partition, RecordsToDelete.beforeOffset(before));
-          }
+          Map<String, OffsetAndMetadata> byGroup = commits.column(partition);
+          ListOffsetsResultInfo end = requireNonNull(ends.get(partition));
+          byGroup.values().stream()
+              .filter(commit -> commit.leaderEpoch().isEmpty() && receiptOf(commit) == null)
+              .mapToLong(OffsetAndMetadata::offset)
+              .max()
+              .ifPresent(log::consumersAreAt);
+          boolean allHaveMoved =
+              byGroup.keySet().containsAll(groupsOf(partition))
+                  && byGroup.values().stream().allMatch(commit -> commit.offset() > log.first());
+          byGroup.forEach(
+              (group, commit) -> {
+                Receipt receipt = receiptOf(commit);
+                if (receipt != null) {
+                  if (allHaveMoved) {
+                    var claim =
+                        new Receipts.Claim(receipt, commit.offset(), log.first(), end.offset());
+                    claims.put(group, partition, claim);
+                  }
+                } else if (commit.equals(stray.get(group, partition)) || isAhead(commit, end)) {
+                  ahead.put(group, partition, commit);
+                  plan.obstacles.add(
+                      "the commit of the group %s was ahead of %s. Trimming goes on after its next commit, or a reset of its offsets"
+                          .formatted(group, partition));
+                } else {
+                  long reach = log.reachOf(group, commit, end.offset());
+                  reaches.put(group, partition, reach);
+                  if (commit.offset() > log.first() && reach <= log.first()) {
+                    plan.obstacles.add(whyBareCommitWaits(commit, group, partition));
+                  }
+                }
+              });
         });
-    if (!done.isEmpty()) {
-      Clients.await(admin.deleteRecords(done).all(), "trim the topics");
-    }
-    if (!ahead.isEmpty()) {
-      Reader reader = ahead.keySet().iterator().next();
-      throw new StoreFailure(
-          "the commit of the group %s was ahead of %s. Trimming goes on after its next commit, or a reset of its offsets"
-              .formatted(reader.group, reader.partition));
-    }
-    for (var commit : commits.entrySet()) {
-      if (isHeldBack(commit.getValue(), requireNonNull(logs.get(commit.getKey().partition)))) {
-        throw new StoreFailure(
-            "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed. Repeat that as they catch up, until trimming goes on"
-                .formatted(commit.getKey().group, commit.getKey().partition));
-      }
-    }
+    stray = ahead;
+    claims
+        .rowMap()
+        .forEach(
+            (group, some) ->
+                reaches
+                    .row(group)
+                    .putAll(new Receipts(group, readers, some, plan.obstacles).reaches()));
+    logs.forEach(
+        (partition, log) ->
+            groupsOf(partition).stream()
+                .mapToLong(group -> reaches.row(group).getOrDefault(partition, 0L))
+                .map(reach -> Math.min(reach, log.next().offset()))
+                .min()
+                .ifPresent(before -> plan.before.put(partition, before)));
+    plan.before
+        .entrySet()
+        .removeIf(cut -> cut.getValue() <= requireNonNull(logs.get(cut.getKey())).first());
+    return plan;
+  }
+
+  private static @Nullable Receipt receiptOf(OffsetAndMetadata commit) {
+    return Receipt.parse(commit.metadata());
   }
 
   /** Restored disks also take the epoch back. The end's epoch is that of the present leader. */
@@ -98,18 +119,19 @@ final class Trimmer {
         || commit.leaderEpoch().orElse(0) > end.leaderEpoch().orElse(0);
   }
 
-  private static boolean isHeldBack(OffsetAndMetadata commit, PartitionLog log) {
-    return commit.leaderEpoch().isEmpty()
-        && commit.offset() > Math.max(log.first(), log.reachOf(commit));
+  private static String whyBareCommitWaits(OffsetAndMetadata commit, String group, TopicPartition partition) {
+    return commit.leaderEpoch().isPresent()
+        ? "the last commit of the group %s may be of an earlier log than %s has now. Trimming goes on once the group has read further".formatted(group, partition)
+        : "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed. Repeat that as they catch up, until trimming goes on".formatted(group, partition);
   }
 
   private List<String> groupsOf(TopicPartition partition) {
     return settings.trimAfter().getOrDefault(partition.topic(), List.of());
   }
 
-  private Map<Reader, OffsetAndMetadata> commits(Admin admin, Set<TopicPartition> partitions)
-      throws StoreFailure, InterruptedException {
-    Map<Reader, OffsetAndMetadata> commits = new HashMap<>();
+  private Table<String, TopicPartition, OffsetAndMetadata> commits(
+      Admin admin, Set<TopicPartition> partitions) throws StoreFailure, InterruptedException {
+    Table<String, TopicPartition, OffsetAndMetadata> commits = HashBasedTable.create();
     for (String group :
         Set.copyOf(settings.trimAfter().values().stream().flatMap(List::stream).toList())) {
       Clients.await(
@@ -120,7 +142,7 @@ final class Trimmer {
                 if (commit != null
                     && partitions.contains(partition)
                     && groupsOf(partition).contains(group)) {
-                  commits.put(new Reader(group, partition), commit);
+                  commits.put(group, partition, commit);
                 }
               });
     }

@@ -9,6 +9,8 @@
  *   <li>So every record that a fence makes dead precedes any that calls it closed. The {@code
  *       Cleaner} reads each partition's oldest record to learn how far the store is clean.
  *   <li>It also reads every header, which finds records that break those rules.
+ *   <li>It asks only brokers that follow the controllers ({@code Contact}), and trims only what
+ *       every named group has been given ({@code Trimmer}).
  * </ol>
  */
 package dev.cenotaph.kafka.connector;

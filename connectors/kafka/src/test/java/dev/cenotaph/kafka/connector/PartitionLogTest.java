@@ -21,7 +21,7 @@ class PartitionLogTest {
             throw new AssertionError("No record here has a subject");
           });
 
-  private final PartitionLog log = new PartitionLog(Uuid.ONE_UUID, 0, UNUSED, /* rewound= */ false);
+  private final PartitionLog log = new PartitionLog(Uuid.ONE_UUID, 0, UNUSED);
   private long end;
 
   @Test
