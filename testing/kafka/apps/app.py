@@ -1,9 +1,13 @@
-"""app.py CLUSTER_FILE BROKERS TOPIC send|stall|transact|abort SUBJECT... | work LAST_VALUE | follow"""
+"""app.py CLUSTER_FILE BROKERS TOPIC VERB
+
+VERB is send|stall|transact|abort|mute SUBJECT..., or work|stumble|skip LAST_VALUE, or follow|older.
+"""
 
 import sys
 
-from confluent_kafka import Consumer, Producer
+from confluent_kafka import Consumer, Producer, TopicPartition
 
+import cenotaph.kafka
 from cenotaph import Cluster, Refused
 from cenotaph.kafka import KafkaGate, Outgoing, SendFailed, UnlabelledRecord
 
@@ -36,6 +40,39 @@ class Patient(Consumer):
             polled += super().consume(*arguments)
         Patient.waits = False
         return polled
+
+
+class Stumbling(Consumer):
+    """It drops every other batch that has records, as the client does when a callback raises."""
+
+    drops = True
+
+    def consume(self, *arguments):
+        polled = super().consume(*arguments)
+        if polled:
+            Stumbling.drops = not Stumbling.drops
+            if not Stumbling.drops:
+                raise InterruptedError()
+        return polled
+
+
+def take_singly(kind):
+    """With the verb skip, it seeks past the record after its first."""
+    own = {"group.id": "workers", "auto.offset.reset": "earliest"}
+    consumer = kind({**client, **own, "enable.auto.offset.store": False})
+    consumer.subscribe([topic])
+    shown = []
+    while words[0] not in shown:
+        try:
+            polled = gate.poll(consumer, 1, 0.2)
+        except InterruptedError:
+            continue
+        shown += [job.subject for job in polled]
+        consumer.store_offsets(offsets=polled.next_offsets)
+        if verb == "skip" and polled.records and len(shown) == 1:
+            consumer.seek(TopicPartition(topic, 0, polled.records[0].message.offset() + 2))
+    consumer.close()
+    print(*shown)
 
 
 def work():
@@ -106,6 +143,19 @@ def transact():
 
 if verb == "work":
     work()
+elif verb in ("stumble", "skip"):
+    take_singly(Stumbling if verb == "stumble" else Consumer)
+elif verb == "older":
+    cenotaph.kafka.libversion = lambda: ("2.11.1", 0x020B01FF)
+    try:
+        gate.poll(Consumer({**client, "group.id": "older", "enable.auto.offset.store": False}))
+    except ValueError as error:
+        print(error)
+elif verb == "mute":
+    try:
+        send(Producer({**client, "delivery.report.only.error": True}))
+    except SendFailed as error:
+        print(error)
 elif verb == "follow":
     follow()
 elif verb in ("transact", "abort"):

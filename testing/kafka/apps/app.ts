@@ -1,4 +1,4 @@
-// app.js CLUSTER_FILE BROKERS TOPIC send|stall|transact|abort SUBJECT... | work LAST_VALUE | follow
+// app.js CLUSTER_FILE BROKERS TOPIC send|twice|stall|transact|abort SUBJECT... | work LAST_VALUE | follow
 import { once } from "node:events";
 import { Cluster, KafkaGate, type KafkaSender, UnlabelledRecord } from "cenotaph";
 import kafkajs, { type KafkaMessage } from "kafkajs";
@@ -34,6 +34,10 @@ async function produce() {
   const transactionalId = verb === "transact" || verb === "abort" ? topic : undefined;
   const producer = kafka.producer({ createPartitioner, transactionalId });
   await producer.connect();
+  if (verb === "twice") {
+    await send(producer);
+    stalls = true;
+  }
   if (!transactionalId) return send(producer);
   let transaction = await producer.transaction();
   try {

@@ -82,6 +82,11 @@ final class TestHub implements Job, AutoCloseable {
   }
 
   @Override
+  public Set<String> held() {
+    return Set.of();
+  }
+
+  @Override
   public void requireLeave() throws InterruptedException {
     if (!open) {
       throw new InterruptedException();

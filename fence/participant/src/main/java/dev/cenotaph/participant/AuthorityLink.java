@@ -1,10 +1,12 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.protocol.v1.ActiveHolds;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.GuardReport;
+import dev.cenotaph.protocol.v1.HoldsAsked;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -62,6 +64,11 @@ public interface AuthorityLink {
 
   /** Only a hub's link need have it. */
   default CompletionStage<RecordReply> reportGuards(int member, GuardReport report) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("This is no hub"));
+  }
+
+  /** Only a hub's link need have it. */
+  default CompletionStage<ActiveHolds> activeHolds(int member, HoldsAsked asked) {
     return CompletableFuture.failedFuture(new UnsupportedOperationException("This is no hub"));
   }
 

@@ -8,11 +8,14 @@ import dev.cenotaph.participant.calls.ReceiptBatches;
 import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.participant.maintenance.PatrolBudget;
 import dev.cenotaph.participant.saga.PassPace;
+import dev.cenotaph.protocol.v1.ActiveHolds;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.GuardReport;
+import dev.cenotaph.protocol.v1.HoldsAsked;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -99,6 +102,18 @@ public final class Host {
   public void reportGuards(GuardReport.Store news) {
     node.loop.checkOnLoop();
     guards.send(news);
+  }
+
+  /** Any thread may call. It asks until a member answers, or the caller completes the result. */
+  public CompletableFuture<ActiveHolds> activeHolds(HoldsAsked asked) {
+    CompletableFuture<ActiveHolds> answer = new CompletableFuture<>();
+    node.loop.execute(
+        () ->
+            node.calls.call(
+                member -> env.link().activeHolds(member, asked),
+                () -> !answer.isDone(),
+                answer::complete));
+    return answer;
   }
 
   /** Sets who hears the node's directives. They are heard before any request passes under them. */

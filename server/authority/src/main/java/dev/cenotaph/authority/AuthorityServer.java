@@ -35,6 +35,7 @@ import dev.cenotaph.authority.recovery.SurvivorService;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.rpc.ErasuresService;
 import dev.cenotaph.authority.rpc.NodeEvents;
+import dev.cenotaph.authority.rpc.HoldsService;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
 import dev.cenotaph.authority.rpc.RemoteMembers;
@@ -180,6 +181,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new PeerService(logic, ownMark, restorable),
                 new MovesService(logic),
                 levels,
+                new HoldsService(authority.controls()),
                 new WitnessService(logic.witnesses()),
                 new TokensService(
                     node, own(new ThreadLoop("token-list")), fences, authority.controls()),

@@ -62,6 +62,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
   private final Shift<Run> shift;
   private final Turns turns = new Turns();
   private final OldAnswers answers;
+  private final HeldSubjects holds;
 
   /** The last erasure that the authority has on record as confirmed, or that may join those. */
   private final AtomicLong reached = new AtomicLong();
@@ -81,6 +82,7 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
     this.background = background;
     this.setting = setting;
     answers = new OldAnswers(turns, setting);
+    holds = new HeldSubjects(background.host(), setting.listed().get().getName());
     shift =
         new Shift<>(
             "clean-" + setting.listed().get().getName(),
@@ -396,6 +398,11 @@ final class BackgroundWork implements StoreWork, Inspector, RowScan {
         throw new NoLeave("the hub to reach the authority");
       }
       requireOpen();
+    }
+
+    @Override
+    public Set<String> held() {
+      return holds.now();
     }
 
     private void requireOpen() throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.soon;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.MoreFiles;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
 
 /** Three real Kafka brokers, each a process and a controller too. */
 final class Brokers implements AutoCloseable {
@@ -34,10 +36,14 @@ final class Brokers implements AutoCloseable {
   private final int firstPort = PortLane.firstSpare();
   private final Process[] processes = new Process[COUNT];
   private final ExitGuard guard = new ExitGuard(this::killAll);
+  private final int firstVoterPort;
+  private final @Nullable ControllerLinks links;
   private int marks = 20_000;
 
-  /** They start in the background. */
-  Brokers(Path dir) throws IOException {
+  /** They start in the background. If {@code relayed}, they have {@link #links}. */
+  Brokers(Path dir, boolean relayed) throws IOException {
+    firstVoterPort = firstPort + (relayed ? 2 : 1) * COUNT;
+    links = relayed ? new ControllerLinks(firstVoterPort, firstPort + COUNT) : null;
     this.dir = Files.createDirectories(dir);
     List<Process> formats = new ArrayList<>();
     for (int id = 0; id < COUNT; id++) {
@@ -59,16 +65,22 @@ final class Brokers implements AutoCloseable {
     admin = Admin.create(Map.of("bootstrap.servers", addresses()));
   }
 
+  ControllerLinks links() {
+    return requireNonNull(links);
+  }
+
+  String address(int id) {
+    return "127.0.0.1:" + (firstPort + id);
+  }
+
   String addresses() {
-    return IntStream.range(0, COUNT)
-        .mapToObj(id -> "127.0.0.1:" + (firstPort + id))
-        .collect(joining(","));
+    return IntStream.range(0, COUNT).mapToObj(this::address).collect(joining(","));
   }
 
   private String settingsOf(int id) {
     String voters =
         IntStream.range(0, COUNT)
-            .mapToObj(one -> one + "@127.0.0.1:" + (firstPort + COUNT + one))
+            .mapToObj(one -> one + "@127.0.0.1:" + (firstVoterPort + one))
             .collect(joining(","));
     return String.join(
         "\n",
@@ -77,6 +89,7 @@ final class Brokers implements AutoCloseable {
         "log.dirs=" + data(id),
         "listeners=PLAINTEXT://127.0.0.1:%s,CONTROLLER://127.0.0.1:%s"
             .formatted(firstPort + id, firstPort + COUNT + id),
+        "advertised.listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%s".formatted(address(id), firstVoterPort + id),
         "controller.listener.names=CONTROLLER",
         "controller.quorum.voters=" + voters,
         "auto.create.topics.enable=false",
@@ -202,5 +215,8 @@ final class Brokers implements AutoCloseable {
   public void close() {
     admin.close(Duration.ZERO);
     guard.close();
+    if (links != null) {
+      Io.run(links::close);
+    }
   }
 }

@@ -23,8 +23,12 @@ abstract class KafkaFixture {
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
     dir = folder;
-    stage = new KafkaStage(folder);
+    stage = newStage(folder);
     cluster = stage.cluster;
+  }
+
+  KafkaStage newStage(Path folder) throws IOException {
+    return new KafkaStage(folder);
   }
 
   /** The last test may have just started a broker. */

@@ -1,9 +1,12 @@
 package dev.cenotaph.system;
 
 import static dev.cenotaph.system.KafkaStage.GROUP;
+import static dev.cenotaph.system.KafkaStage.LIMIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +74,8 @@ class KafkaLibrariesCheck extends KafkaFixture {
       in.write("go\n");
     }
     assertThat(linesOf(stalled)).containsExactly("failed", "erased", "sent");
+    // One is of the stalled send, and the rest are of its repeats.
+    assertThat(cluster.audit(ann, "write_refused")).hasSizeGreaterThan(1);
     assertThat(linesOf(start(topic, "abort", cy))).containsExactly("sent");
     assertThat(stage.raw(topic)).containsExactly("bo", cy);
 
@@ -113,6 +121,53 @@ class KafkaLibrariesCheck extends KafkaFixture {
     assertThat(linesOf(start(topic, "work", "\"last\\")))
         .startsWith(back + " 3", "p0 1")
         .hasSize(10_102);
+  }
+
+  /** The polls that raise come first after an assignment, after a seek, and after a record. */
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void pythonLosesNoJobToAPollThatRaisesAndNoneThatItSkipsIsTrimmed() throws Exception {
+    String topic = "python-account";
+    stage.join(topic, 1, GROUP);
+    stage.send(topic, 1, "a", "b", "c");
+    assertThat(linesOf(start(topic, "stumble", "c"))).containsExactly("a b c");
+    stage.pause(topic);
+    stage.send(topic, 1, "d", "e", "f");
+    assertThat(linesOf(start(topic, "skip", "f"))).containsExactly("d f");
+    stage.send(topic, 1, "g");
+    assertThat(linesOf(start(topic, "stumble", "g"))).containsExactly("g");
+    stage.command(0, "store", "resume", topic);
+    stage.awaitPending(cluster.erase("g"), topic, "waiting_for", "has skipped records");
+    assertThat(stage.raw(topic)).containsExactly("e", "f", "g");
+
+    assertThat(linesOf(start(topic, "older"))).singleElement(STRING).contains("2.13.2 or later");
+    assertThat(linesOf(start(topic, "mute", "h")))
+        .singleElement(STRING)
+        .contains("delivery.report.only.error");
+  }
+
+  /** The new leader has the other partition too, and so answers KafkaJS's first try. */
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void typeScriptSendsEachRecordOnceWhenALeaderHasChanged() throws Exception {
+    String topic = "typescript-moved";
+    var replicas = Map.of(0, List.of(0, 1, 2), 1, List.of(1, 2, 0));
+    stage.createTopic(new NewTopic(topic, replicas).configs(Map.of(LIMIT, "3600000")), 2);
+    stage.add(0, topic, "fenced");
+    List<String> subjects = IntStream.range(0, 12).mapToObj(n -> "keyed-" + n).toList();
+    Process app =
+        start(topic, Stream.concat(Stream.of("twice"), subjects.stream()).toArray(String[]::new));
+    BufferedReader said = app.inputReader(UTF_8);
+    for (String line; !"judged".equals(line = said.readLine()); ) {
+      assertThat(line).isEqualTo("sent");
+    }
+    stage.lead(topic, 1);
+    try (var in = app.outputWriter(UTF_8)) {
+      in.write("go\n");
+    }
+    assertThat(linesOf(app)).hasSameSizeAs(subjects).containsOnly("sent");
+    assertThat(stage.raw(topic))
+        .containsExactlyInAnyOrderElementsOf(Iterables.concat(subjects, subjects));
   }
 
   /** The hub then trims only by commits that name their epoch, which those of KafkaJS do not. */

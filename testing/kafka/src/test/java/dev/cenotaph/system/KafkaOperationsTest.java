@@ -1,6 +1,5 @@
 package dev.cenotaph.system;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.system.KafkaStage.AGE;
 import static dev.cenotaph.system.KafkaStage.GROUP;
 import static dev.cenotaph.system.KafkaStage.LIMIT;
@@ -222,15 +221,9 @@ class KafkaOperationsTest extends KafkaFixture {
     Look judged =
         soon()
             .until(
-                () -> new Look(declinesCommit(id, topic), stage.raw(topic)),
+                () -> new Look(stage.declinesCommit(id, topic), stage.raw(topic)),
                 look -> look.declined() || !look.left().equals(sent));
-    expectedToFail("kafka-6", () -> assertThat(judged.left()).isEqualTo(sent));
-  }
-
-  /** A hub that could not read the commits names the group too, but no partition. */
-  private boolean declinesCommit(String erasure, String topic) {
-    String why = cluster.erasure(erasure).at("/stores/" + topic + "/waiting_for").asText();
-    return why.contains(GROUP) && why.contains(topic + "-0");
+    assertThat(judged.left()).isEqualTo(sent);
   }
 
   /** The commit is that of a consumer which has outlived an earlier topic of this name. */

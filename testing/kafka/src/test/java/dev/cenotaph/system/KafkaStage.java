@@ -10,6 +10,7 @@ import dev.cenotaph.gate.HubGate;
 import dev.cenotaph.kafka.KafkaGate;
 import dev.cenotaph.kafka.KafkaGate.Outgoing;
 import dev.cenotaph.kafka.Outcome;
+import dev.cenotaph.kafka.SendException;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
@@ -42,6 +43,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +79,21 @@ final class KafkaStage implements AutoCloseable {
   private final Path dir;
 
   KafkaStage(Path dir) throws IOException {
-    this(dir, () -> TestCluster.upWithArchive(dir.resolve("run"), ServiceStage.topology(2)));
+    this(dir, /* relayed= */ false);
+  }
+
+  KafkaStage(Path dir, boolean relayed) throws IOException {
+    this(dir, relayed, () -> TestCluster.upWithArchive(dir.resolve("run"), ServiceStage.topology(2)));
+  }
+
+  KafkaStage(Path dir, Io.Call<TestCluster> start) throws IOException {
+    this(dir, /* relayed= */ false, start);
   }
 
   /** The cluster starts while the brokers do. */
-  KafkaStage(Path dir, Io.Call<TestCluster> start) throws IOException {
+  KafkaStage(Path dir, boolean relayed, Io.Call<TestCluster> start) throws IOException {
     this.dir = dir;
-    brokers = new Brokers(dir.resolve("kafka"));
+    brokers = new Brokers(dir.resolve("kafka"), relayed);
     cluster = start.call();
     brokers.awaitReady();
   }
@@ -115,10 +125,14 @@ final class KafkaStage implements AutoCloseable {
 
   /** Runs {@code store add}. The hub trims what the groups have committed. */
   String add(int exitCode, String name, String level, String... groups) throws IOException {
+    return add(exitCode, name, level, brokers.addresses(), List.of(groups));
+  }
+
+  String add(int exitCode, String name, String level, String servers, List<String> groups) throws IOException {
     Object settings =
         Map.of(
-            "client", Map.of("bootstrap.servers", brokers.addresses()),
-            "topics", Map.of(name, Map.of("trim_after", List.of(groups))));
+            "client", Map.of("bootstrap.servers", servers),
+            "topics", Map.of(name, Map.of("trim_after", groups)));
     return add(exitCode, name, level, Json.MAPPER.valueToTree(settings));
   }
 
@@ -177,15 +191,19 @@ final class KafkaStage implements AutoCloseable {
   }
 
   KafkaConsumer<String, String> consumer(Map<String, Object> own) {
+    return new KafkaConsumer<>(consumerSettings(own), new StringDeserializer(), new StringDeserializer());
+  }
+
+  Map<String, Object> consumerSettings(Map<String, Object> own) {
     Map<String, Object> settings = with(own);
     settings.putIfAbsent("auto.offset.reset", "earliest");
     settings.putIfAbsent("enable.auto.commit", false);
-    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    return settings;
   }
 
   private Map<String, Object> with(Map<String, Object> own) {
     Map<String, Object> settings = new HashMap<>(own);
-    settings.put("bootstrap.servers", brokers.addresses());
+    settings.putIfAbsent("bootstrap.servers", brokers.addresses());
     return settings;
   }
 
@@ -199,6 +217,31 @@ final class KafkaStage implements AutoCloseable {
       return gate(topic)
           .send(producer, Stream.of(subjects).map(one -> job(topic, one, generation, one)).toList())
           .await();
+    }
+  }
+
+  /** Gives the record's offset. */
+  long sendOne(KafkaGate gate, Stalling producer, Outgoing<String, String> job) throws Exception {
+    return ((Outcome.Sent) gate.send(producer, List.of(job)).await().get(0)).metadata().offset();
+  }
+
+  /** Gives the offset of the transaction's marker. A send that has stalled begins afresh. */
+  long transact(KafkaGate gate, Outgoing<String, String> job, boolean commit) throws Exception {
+    try (var producer = producer(Map.of("transactional.id", job.record().topic()))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      long offset = sendOne(gate, producer, job);
+      if (commit) {
+        producer.commitTransaction();
+      } else {
+        producer.abortTransaction();
+      }
+      return offset + 1;
+    } catch (SendException e) {
+      if (!(e.getCause() instanceof InvalidTimestampException)) {
+        throw e;
+      }
+      return transact(gate, job, commit);
     }
   }
 
@@ -241,6 +284,31 @@ final class KafkaStage implements AutoCloseable {
       consumer.commitSync();
     }
     return values;
+  }
+
+  /** A new consumer of the group goes on from its commit. */
+  List<String> workUntil(KafkaGate gate, TopicPartition partition, String last) {
+    try (var consumer = consumer(Map.of("group.id", GROUP, "isolation.level", "read_committed"))) {
+      consumer.assign(List.of(partition));
+      return workUntil(gate, consumer, last);
+    }
+  }
+
+  /** Polls and commits as the manual does, until it has been shown this value. */
+  List<String> workUntil(KafkaGate gate, KafkaConsumer<String, String> consumer, String last) {
+    List<String> values = new ArrayList<>();
+    while (!values.contains(last)) {
+      var polled = gate.poll(consumer, POLL);
+      polled.forEach(job -> values.add(job.record().value()));
+      consumer.commitSync(polled.nextOffsets());
+    }
+    return values;
+  }
+
+  /** A hub that could not read the commits names the group too, but no partition. */
+  boolean declinesCommit(String erasure, String topic) {
+    String why = cluster.erasure(erasure).at("/stores/" + topic + "/waiting_for").asText();
+    return why.contains(GROUP) && why.contains(topic + "-0");
   }
 
   /**

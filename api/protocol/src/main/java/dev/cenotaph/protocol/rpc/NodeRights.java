@@ -43,6 +43,7 @@ final class NodeRights implements ServerInterceptor {
       Set.of(
           "cenotaph.store.v1.Copies",
           "cenotaph.store.v1.Replication",
+          "cenotaph.v1.Holds",
           "cenotaph.v1.Hub/ShowReach",
           "cenotaph.v1.Levels",
           "cenotaph.v1.Moves",

@@ -11,20 +11,18 @@ import dev.cenotaph.hub.connector.Job.Fault;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -36,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cleaner implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final long STALLED_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int TRIMS_PER_LIMIT = 30;
   private static final int MOST_REMEMBERED_POINTS = 1024;
 
@@ -51,6 +48,7 @@ final class Cleaner implements AutoCloseable {
   private final Prober prober;
   private final Contact contact;
   private final Trimmer trimmer;
+  private final HeldRecords held;
   private final Map<TopicPartition, PartitionLog> logs =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
@@ -67,6 +65,7 @@ final class Cleaner implements AutoCloseable {
     this.prober = prober;
     this.trimmer = trimmer;
     this.contact = contact;
+    held = new HeldRecords(job);
     readers = new Readers(contact.clients());
   }
 
@@ -151,23 +150,13 @@ final class Cleaner implements AutoCloseable {
   /** False if a partition has to be read afresh first. */
   private boolean readThrough(Map<TopicPartition, Long> ends)
       throws StoreFailure, InterruptedException {
-    Set<TopicPartition> unread = new HashSet<>(ends.keySet());
-    Predicate<TopicPartition> isRead =
-        partition -> logOf(partition).next().offset() >= requireNonNull(ends.get(partition));
-    unread.removeIf(isRead);
-    long movedAt = System.nanoTime();
+    Backlog backlog = new Backlog(ends, one -> logOf(one).next().offset(), System::nanoTime);
     try {
-      while (!unread.isEmpty()) {
+      while (!backlog.isEmpty()) {
         if (!job.open()) {
           throw new InterruptedException();
         }
-        Set<TopicPartition> moved = read(POLL);
-        if (!Collections.disjoint(unread, moved)) {
-          movedAt = System.nanoTime();
-          moved.stream().filter(isRead).forEach(unread::remove);
-        } else if (System.nanoTime() - movedAt > STALLED_NANOS) {
-          throw new StoreFailure("Kafka gives no records of " + unread.iterator().next(), true);
-        }
+        backlog.moved(read(POLL));
       }
       // A log that has lost its end may give those offsets to other records.
       if (!ends.isEmpty()) {
@@ -190,7 +179,12 @@ final class Cleaner implements AutoCloseable {
         .forEach(
             (partition, next) -> {
               PartitionLog log = logOf(partition);
-              records.records(partition).forEach(record -> log.read(record, this::fencesNamed));
+              for (ConsumerRecord<Void, Void> record : records.records(partition)) {
+                log.read(record, this::fencesNamed);
+                if (held.mayBeHeld(record)) {
+                  log.mayBeHeldBefore(record.offset() + 1);
+                }
+              }
               log.wasReadUpTo(next);
             });
     return records.nextOffsets().keySet();
@@ -329,6 +323,7 @@ final class Cleaner implements AutoCloseable {
     trimmedAt = System.nanoTime();
     try {
       Trimmer.Plan plan = trimmer.plan(contact.admin(), readers, logs);
+      held.spare(plan, logs, readers.stretches());
       if (!plan.before().isEmpty()) {
         job.requireLeave();
         var records = Maps.transformValues(plan.before(), RecordsToDelete::beforeOffset);

@@ -55,6 +55,7 @@ final class PartitionLog {
   private long lastUnlisted = NONE;
   private long oldestReadAt = NONE;
   private long oldestStampMs;
+  private long heldBefore;
 
   /** {@code confirmed} has the erasures of which no record at all should be left. */
   PartitionLog(Uuid topicId, long first, Fences confirmed) {
@@ -158,6 +159,15 @@ final class PartitionLog {
 
   void wasReadUpTo(OffsetAndMetadata offset) {
     next = offset;
+  }
+
+  /** No record that has been read from here on is under a hold that the hub knows of. */
+  long heldBefore() {
+    return heldBefore;
+  }
+
+  void mayBeHeldBefore(long offset) {
+    heldBefore = offset;
   }
 
   long first() {

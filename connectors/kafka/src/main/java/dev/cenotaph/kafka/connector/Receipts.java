@@ -55,7 +55,8 @@ final class Receipts {
             .committed()
             .between(
                 Maps.transformValues(atJump, Claim::first),
-                Maps.transformValues(atJump, Claim::offset));
+                Maps.transformValues(atJump, Claim::offset),
+ record -> true);
     atJump.forEach(
         (partition, claim) -> {
           Edges.Edge edge = seen.next().get(partition);

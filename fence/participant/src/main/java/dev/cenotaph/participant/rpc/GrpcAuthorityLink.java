@@ -14,12 +14,15 @@ import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
+import dev.cenotaph.protocol.v1.ActiveHolds;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.HeadRequest;
+import dev.cenotaph.protocol.v1.HoldsAsked;
+import dev.cenotaph.protocol.v1.HoldsGrpc;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.NodeAddress;
@@ -184,6 +187,11 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   @Override
   public CompletionStage<RecordReply> reportGuards(int member, GuardReport report) {
     return members.get(member).call(ParticipationGrpc.getReportGuardsMethod(), report);
+  }
+
+  @Override
+  public CompletionStage<ActiveHolds> activeHolds(int member, HoldsAsked asked) {
+    return members.get(member).call(HoldsGrpc.getListActiveMethod(), asked);
   }
 
   @Override

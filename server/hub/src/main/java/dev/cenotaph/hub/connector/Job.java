@@ -2,6 +2,7 @@ package dev.cenotaph.hub.connector;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What the hub that sweeps a {@link BackgroundStore} gives it. Thread-safe. */
 public interface Job extends Post {
@@ -79,4 +80,12 @@ public interface Job extends Post {
    * @throws InterruptedException if the run must end
    */
   void requireLeave() throws InterruptedException;
+
+  /**
+   * The subjects under a legal hold, by an answer that the authority gives after this call. An act
+   * that would remove live subjects' data must spare theirs.
+   *
+   * @throws NoLeave if the authority does not answer, or a recovery may have lost holds
+   */
+  Set<String> held();
 }
