@@ -86,7 +86,7 @@ With the real limit of five minutes, both hubs had closed an erasure after 423 a
 ## Smaller choices
 
 - **`await` sends a stale record again, on the caller's thread.** A callback could do it unasked, but after an abort its record would slip into the next transaction.
-- **A record with no header fails the poll.** Dropping it loses a live job, and showing it may leak. It takes no confirmation back, since one stray record would make every erasure partial.
+- **A record with no header fails the poll.** Dropping it loses a live job, and showing it may leak. It also [takes confirmations back](bugs/kafka-9-an-ungated-record-left-erasures-complete.md).
 - **The Python library refuses a consumer that stores offsets by itself.** librdkafka commits in the background, and would pass over records while the gate is silent.
 - **The hub keeps no state.** It could note the end offsets when a fence closes, and need no `closed` in the header. But each restart would then cost a whole retention.
 

@@ -28,8 +28,8 @@ The rule needs no memory, since a hub that starts reads every record, and its fi
 Restored disks take the epoch back too, so a consumer that outlived them could commit an epoch that the partition had not reached. No later epoch stopped that commit. It now counts as none until it is replaced, like one past the end, and the erasure says so.
 The hub also forgot those commits whenever Kafka was silent for four seconds, and now keeps them.
 
-Neither the hub nor Kafka's own consumers can tell two logs apart that have the same epoch at the same offset. That takes a restore of the controllers' disks, or a recreated topic, under running consumers. It is [an open bug](kafka-6-trimmed-by-a-commit-of-a-replaced-log.md).
+Neither the hub nor Kafka's own consumers can tell two logs apart that have the same epoch at the same offset. That takes a restore of the controllers' disks, or a recreated topic, under running consumers. That was [a further bug](kafka-6-trimmed-by-a-commit-of-a-replaced-log.md).
 
 ## Holds
 
-A hold promises that its subject is not erased, and that rows which a store has declared as kept stay. A topic declares none, and trimming takes only what every named group has finished with, whoever it belongs to. So it goes on under a hold, as an app's own deletions do.
+A hold promises that its subject is not erased, and that rows which a store has declared as kept stay. A topic declares none, and trimming takes only what every named group has finished with, whoever it belongs to. So in 0.6.0 it went on under a hold, as an app's own deletions do. It [no longer does](../kafka-holds.md).

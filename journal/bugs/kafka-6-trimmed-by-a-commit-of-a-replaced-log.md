@@ -1,6 +1,6 @@
 # The hub trims by a commit of a replaced log
 
-This bug is open. It came from an independent test of [kafka-5's fix](kafka-5-trimmed-by-a-commit-with-no-epoch.md), which asked what is lost if consumers are not stopped for a restore, and who loses it.
+It came from an independent test of [kafka-5's fix](kafka-5-trimmed-by-a-commit-with-no-epoch.md), which asked what is lost if consumers are not stopped for a restore, and who loses it.
 
 ## How it shows
 
@@ -10,9 +10,14 @@ If the log outgrows the commit before the hub's next look, which is up to 10 s l
 It is the hub that loses them. Two topics went through one restore, and both consumers went back to offset 0. With no trimming the consumer was shown all three new records, and with it only the third.
 The trials kept the hub from looking in that window, by a pause or by turning trimming on afterwards. A recreated topic is the likelier cause, since both logs often have epoch 0.
 
-`KafkaOperationsTest.aCommitOfAReplacedLogSparesWhatItsConsumerWentBackFor` is expected to fail.
+## The fix
 
-## Why it is not fixed yet
+A poll's offsets carry [a receipt](../kafka-receipts.md) that names their records' stamps, and the hub compares those with the log. `KafkaTrimmingTest.aReceiptOfARecreatedTopicTrimsNothing` shows it.
+A commit with an epoch and no receipt counts only once a later one has followed it, or it is at the log's end. `KafkaOperationsTest.aCommitOfAReplacedLogSparesWhatItsConsumerWentBackFor` shows that. What such commits leave open is [kafka-7](kafka-7-trimmed-by-a-bare-commit.md).
+
+The rest of this page is from 0.6.0.
+
+## Why it was not fixed then
 
 The log and the commit are those of a consumer that has read the records, and the admin client gives neither a commit's time nor its topic's id. So a fix needs the libraries. All of these were judged on paper.
 
@@ -22,7 +27,7 @@ The log and the commit are those of a consumer that has read the records, and th
 | Have `nextOffsets` hold a position that went back | It is small, but only shortens the window. |
 | Distrust each group's first commit after the hub has seen the log replaced | A sound commit then holds erasures up, and a hub that takes over has seen nothing. |
 
-If the log has grown before the consumer's next poll, the consumer itself skips the records, and its next commit is sound in every way. No hub can tell that, so it is in `docs/faults.md`.
+If the log has grown before the consumer's next poll, the consumer itself skips the records, and its next commit is sound in every way. No hub can tell that.
 
 ## Why the hub cannot close it alone
 
