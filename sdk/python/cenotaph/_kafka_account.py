@@ -88,7 +88,7 @@ class Account:
         self._sought = {one: to for one, to in self._sought.items() if one not in self._before}
         # A signal or a callback that raises makes the client drop what it has gathered.
         self._blind = True
-        polled = self.consumer.consume(most, timeout_s)
+        polled: list[Message] = self.consumer.consume(most, timeout_s)
         firsts = {partition_of(one): one for one in reversed(polled) if not one.error()}
         self._owed = {partition: at(message) for partition, message in firsts.items()}
         self._blind = False

@@ -202,9 +202,11 @@ export class KafkaGate {
 async function sendOnce(producer: KafkaSender, topic: string, messages: Stamped[]) {
   type Sorted = Record<string, Stamped[]>;
   let sorted: Sorted | undefined;
-  const reduce = (sort: (into: Sorted, message: Stamped) => Sorted, into: Sorted) => {
-    const isSorting = JSON.stringify(into) === "{}";
-    return isSorting ? (sorted ??= messages.reduce(sort, into)) : messages.reduce(sort, into);
+  const reduce = (...given: Parameters<Stamped[]["reduce"]>) => {
+    const result: unknown = messages.reduce(...given);
+    const lists = Object.entries(Object(result));
+    const isSorting = lists.every(([name, some]) => /^\d+$/.test(name) && Array.isArray(some));
+    return lists.length > 0 && isSorting ? (sorted ??= result as Sorted) : result;
   };
   const watched = Object.defineProperty([...messages], "reduce", { value: reduce });
   const answers = await producer.send({ topic, messages: watched });
