@@ -36,6 +36,8 @@ All but the last two were judged on paper.
 A poll makes two more calls after an assignment or a seek, and one after a gap of two or more offsets. A trim reads up to two batches for each partition and group. An aborted stretch takes one more trim, which is up to 10 s, and so does a busy group's bare commit. None of this was timed.
 A group that starts at `latest` on a backlog now holds erasures up until an operator decides, or retention does.
 
+At first the hub took every commit of Python's for a bare one, since confluent-kafka sends the metadata with a closing zero and hides that when it reads it back. Only the test with the real client showed it.
+
 A consumer of confluent-kafka allows no weak reference, so its account is dropped once its count of references shows that only the account has it.
 
 ## KafkaJS

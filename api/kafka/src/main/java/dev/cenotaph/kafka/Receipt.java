@@ -34,8 +34,10 @@ public record Receipt(@Nullable Mark first, @Nullable Mark last, List<Jump> jump
 
   private static final String MARK = " (?:-|([0-9]{1,18})@(-?[0-9]{1,18}))";
   private static final Pattern JUMP = Pattern.compile(" ([0-9]{1,18})-([0-9]{1,18})");
+
+  /** confluent-kafka commits a string with its closing zero. */
   private static final Pattern TEXT =
-      Pattern.compile("cenotaph" + MARK + MARK + "((?:" + JUMP + "){0," + MOST_JUMPS + "})");
+      Pattern.compile("cenotaph" + MARK + MARK + "((?:" + JUMP + "){0," + MOST_JUMPS + "})\0?");
 
   /** Null if the metadata is anything else. */
   public static @Nullable Receipt parse(String metadata) {
