@@ -59,7 +59,9 @@ public record Receipt(@Nullable Mark first, @Nullable Mark last, List<Jump> jump
         : new Mark(Long.parseLong(parts.group(group)), Long.parseLong(parts.group(group + 1)));
   }
 
-  /** After the consumer has gone from one offset to another, in a log that now begins at a third. */
+  /**
+   * After the consumer has gone from one offset to another, in a log that now begins at a third.
+   */
   Receipt moved(long from, long to, long logStart) {
     if (to <= logStart) {
       return NONE;

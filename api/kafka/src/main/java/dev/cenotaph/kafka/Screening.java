@@ -118,7 +118,8 @@ final class Screening<K, V> {
   }
 
   /** The records before one that cannot be judged are given out first. */
-  private Stretch stopAt(Seen<K, V> stop, TopicPartition partition, List<ConsumerRecord<K, V>> all) {
+  private Stretch stopAt(
+      Seen<K, V> stop, TopicPartition partition, List<ConsumerRecord<K, V>> all) {
     long offset = stop.record.offset();
     var earlier = all.stream().takeWhile(record -> record.offset() < offset).toList();
     if (earlier.isEmpty()) {

@@ -89,7 +89,8 @@ final class Brokers implements AutoCloseable {
         "log.dirs=" + data(id),
         "listeners=PLAINTEXT://127.0.0.1:%s,CONTROLLER://127.0.0.1:%s"
             .formatted(firstPort + id, firstPort + COUNT + id),
-        "advertised.listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%s".formatted(address(id), firstVoterPort + id),
+        "advertised.listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%s"
+            .formatted(address(id), firstVoterPort + id),
         "controller.listener.names=CONTROLLER",
         "controller.quorum.voters=" + voters,
         "auto.create.topics.enable=false",

@@ -62,7 +62,10 @@ class KafkaAccountTest extends KafkaFixture {
         var some = super.poll(timeout);
         some.partitions()
             .forEach(
-                one -> records.computeIfAbsent(one, no -> new ArrayList<>()).addAll(some.records(one)));
+                one ->
+                    records
+                        .computeIfAbsent(one, no -> new ArrayList<>())
+                        .addAll(some.records(one)));
         next.putAll(some.nextOffsets());
       }
       ends = Map.of();

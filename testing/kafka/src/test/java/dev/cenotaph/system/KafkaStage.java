@@ -83,7 +83,10 @@ final class KafkaStage implements AutoCloseable {
   }
 
   KafkaStage(Path dir, boolean relayed) throws IOException {
-    this(dir, relayed, () -> TestCluster.upWithArchive(dir.resolve("run"), ServiceStage.topology(2)));
+    this(
+        dir,
+        relayed,
+        () -> TestCluster.upWithArchive(dir.resolve("run"), ServiceStage.topology(2)));
   }
 
   KafkaStage(Path dir, Io.Call<TestCluster> start) throws IOException {
@@ -128,7 +131,8 @@ final class KafkaStage implements AutoCloseable {
     return add(exitCode, name, level, brokers.addresses(), List.of(groups));
   }
 
-  String add(int exitCode, String name, String level, String servers, List<String> groups) throws IOException {
+  String add(int exitCode, String name, String level, String servers, List<String> groups)
+      throws IOException {
     Object settings =
         Map.of(
             "client", Map.of("bootstrap.servers", servers),
@@ -191,7 +195,8 @@ final class KafkaStage implements AutoCloseable {
   }
 
   KafkaConsumer<String, String> consumer(Map<String, Object> own) {
-    return new KafkaConsumer<>(consumerSettings(own), new StringDeserializer(), new StringDeserializer());
+    return new KafkaConsumer<>(
+        consumerSettings(own), new StringDeserializer(), new StringDeserializer());
   }
 
   Map<String, Object> consumerSettings(Map<String, Object> own) {

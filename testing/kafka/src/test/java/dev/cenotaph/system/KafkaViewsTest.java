@@ -72,7 +72,8 @@ class KafkaViewsTest extends KafkaFixture {
     for (String topic : topics) {
       assertThat(stage.work(topic)).isEmpty();
     }
-    assertThat(cluster.awaitComplete(id).get("stores").findValuesAsText("lapses")).containsOnly("0");
+    assertThat(cluster.awaitComplete(id).get("stores").findValuesAsText("lapses"))
+        .containsOnly("0");
   }
 
   private static int brokersKnownTo(Map<String, Object> client) throws Exception {
@@ -102,7 +103,8 @@ class KafkaViewsTest extends KafkaFixture {
     // So it has closed nothing before it lost the brokers.
     cluster.processes.stop("hub-0");
     cluster.restart("hub-0");
-    var blind = new KafkaGate(new HubGate("unseen", stage.hubs().subList(0, 1), cluster.tokens.writer()));
+    var blind =
+        new KafkaGate(new HubGate("unseen", stage.hubs().subList(0, 1), cluster.tokens.writer()));
     try (var producer = stage.producer(Map.of())) {
       blind.send(producer, List.of(job("unseen", "cy", 1, "cy"))).await();
       String id = cluster.erase("cy");

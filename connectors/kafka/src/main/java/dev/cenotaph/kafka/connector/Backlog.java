@@ -32,7 +32,9 @@ final class Backlog {
     return ends.isEmpty();
   }
 
-  /** Under a quota a partition may wait long for its turn, so it throws only if all have stalled. */
+  /**
+   * Under a quota a partition may wait long for its turn, so it throws only if all have stalled.
+   */
   void moved(Set<TopicPartition> partitions) throws StoreFailure {
     if (dropFinished(partitions)) {
       movedAt = nanos.getAsLong();

@@ -111,7 +111,8 @@ final class Cleaner implements AutoCloseable {
       lookAtOldest(closed.get());
       lookAtEmpty(closed.get(), ends);
       if (awaited == null || behind(awaited.closed).isEmpty()) {
-        awaited = behind(closed.get()).isEmpty() ? null : new Awaited(closed.get(), job.stamps().nowMs());
+        awaited =
+            behind(closed.get()).isEmpty() ? null : new Awaited(closed.get(), job.stamps().nowMs());
       }
     }
     job.report(report(topics, closed.map(Fences::point).orElse(FencePoint.START)));
@@ -218,13 +219,15 @@ final class Cleaner implements AutoCloseable {
   private void lookAtEmpty(Fences closed, Map<TopicPartition, Long> ends)
       throws StoreFailure, InterruptedException {
     Map<TopicPartition, Long> beyond = new HashMap<>();
-    behind(closed).forEach(
-        (partition, log) -> {
-          if (!log.holdsRecords()) {
-            beyond.put(partition, requireNonNull(ends.get(partition)) + 1);
-          }
-        });
-    Clients.offsets(contact.admin(), readers.stored().at(beyond).outOfRange(), OffsetSpec.earliest())
+    behind(closed)
+        .forEach(
+            (partition, log) -> {
+              if (!log.holdsRecords()) {
+                beyond.put(partition, requireNonNull(ends.get(partition)) + 1);
+              }
+            });
+    Clients.offsets(
+            contact.admin(), readers.stored().at(beyond).outOfRange(), OffsetSpec.earliest())
         .forEach(
             (partition, first) -> {
               if (first == logOf(partition).first()) {
@@ -248,8 +251,7 @@ final class Cleaner implements AutoCloseable {
     logs.forEach(
         (partition, log) -> {
           log.addFoundTo(found);
-          faultsOf(partition, log)
-              .forEach(fault -> faults.putIfAbsent(fault.name(), fault));
+          faultsOf(partition, log).forEach(fault -> faults.putIfAbsent(fault.name(), fault));
         });
     List<Fault> all = new ArrayList<>(topics.faults());
     all.addAll(faults.values());
@@ -274,7 +276,9 @@ final class Cleaner implements AutoCloseable {
     return new Job.Report(clean, found, all, waitingFor(topics));
   }
 
-  /** Whether records that were sent long after this hub had closed a fence do not call it closed. */
+  /**
+   * Whether records that were sent long after this hub had closed a fence do not call it closed.
+   */
   private boolean anotherHubLags(Topics topics) {
     if (awaited == null) {
       return false;

@@ -47,7 +47,10 @@ record Edges(Consumer<Void, Void> consumer) {
   }
 
   /** It stops looking in a partition that has no such record before its offset in {@code ends}. */
-  Seen between(Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> ends, Predicate<ConsumerRecord<?, ?>> wanted) {
+  Seen between(
+      Map<TopicPartition, Long> offsets,
+      Map<TopicPartition, Long> ends,
+      Predicate<ConsumerRecord<?, ?>> wanted) {
     Seen seen = new Seen(new HashMap<>(), new HashMap<>(), new HashSet<>());
     Set<TopicPartition> left = new HashSet<>(offsets.keySet());
     consumer.assign(left);

@@ -63,7 +63,8 @@ final class HeldRecords {
   }
 
   /** False if no record had to be read. */
-  private boolean stopAtKnown(Trimmer.Plan plan, Map<TopicPartition, PartitionLog> logs, Edges edges) {
+  private boolean stopAtKnown(
+      Trimmer.Plan plan, Map<TopicPartition, PartitionLog> logs, Edges edges) {
     Map<TopicPartition, Long> firsts = new HashMap<>();
     Map<TopicPartition, Long> ends = new HashMap<>();
     Maps.filterValues(logs, log -> !subjects.isEmpty() && log.heldBefore() > log.first())

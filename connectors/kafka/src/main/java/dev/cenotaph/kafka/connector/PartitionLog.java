@@ -122,9 +122,10 @@ final class PartitionLog {
   }
 
   /**
-   * A bare commit names the epoch of the last record that its consumer read. If a later leader's records
-   * begin before its offset, the log was cut short there, and the consumer will go back for them. A
-   * consumer that names none does not go back, so its commit stops at what it may have skipped.
+   * A bare commit names the epoch of the last record that its consumer read. If a later leader's
+   * records begin before its offset, the log was cut short there, and the consumer will go back for
+   * them. A consumer that names none does not go back, so its commit stops at what it may have
+   * skipped.
    */
   long reachOf(OffsetAndMetadata commit) {
     if (commit.leaderEpoch().isEmpty()) {

@@ -12,7 +12,8 @@ import org.apache.kafka.common.IsolationLevel;
  * @param stretches is the same for long looks
  * @param committed sees only the records that a group must be given
  */
-record Readers(Clients clients, Consumer<Void, Void> headers, Edges stored, Edges stretches, Edges committed)
+record Readers(
+    Clients clients, Consumer<Void, Void> headers, Edges stored, Edges stretches, Edges committed)
     implements AutoCloseable {
   private static final int BYTES_PER_FETCH = 1 << 20;
 

@@ -36,7 +36,8 @@ final class Receipts {
   private final List<String> obstacles;
 
   /** It adds to {@code obstacles} whatever an operator must be told. */
-  Receipts(String group, Readers readers, Map<TopicPartition, Claim> claims, List<String> obstacles) {
+  Receipts(
+      String group, Readers readers, Map<TopicPartition, Claim> claims, List<String> obstacles) {
     this.group = group;
     this.readers = readers;
     this.claims = new HashMap<>(claims);
@@ -56,7 +57,7 @@ final class Receipts {
             .between(
                 Maps.transformValues(atJump, Claim::first),
                 Maps.transformValues(atJump, Claim::offset),
- record -> true);
+                record -> true);
     atJump.forEach(
         (partition, claim) -> {
           Edges.Edge edge = seen.next().get(partition);

@@ -119,10 +119,13 @@ final class Trimmer {
         || commit.leaderEpoch().orElse(0) > end.leaderEpoch().orElse(0);
   }
 
-  private static String whyBareCommitWaits(OffsetAndMetadata commit, String group, TopicPartition partition) {
+  private static String whyBareCommitWaits(
+      OffsetAndMetadata commit, String group, TopicPartition partition) {
     return commit.leaderEpoch().isPresent()
-        ? "the last commit of the group %s may be of an earlier log than %s has now. Trimming goes on once the group has read further".formatted(group, partition)
-        : "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed. Repeat that as they catch up, until trimming goes on".formatted(group, partition);
+        ? "the last commit of the group %s may be of an earlier log than %s has now. Trimming goes on once the group has read further"
+            .formatted(group, partition)
+        : "the group %s commits no leader epoch, and may have skipped records of %s when its leader changed. They leave by retention. If no log has lost its end, run kafka-delete-records.sh up to the offsets that all groups have committed. Repeat that as they catch up, until trimming goes on"
+            .formatted(group, partition);
   }
 
   private List<String> groupsOf(TopicPartition partition) {
