@@ -33,7 +33,7 @@ final class ControllerLinks implements AutoCloseable {
               () -> {
                 while (true) {
                   Socket near = server.accept();
-                  var served = inBackground(() -> serve(near, to, firstTarget + to));
+                  var unusedEnd = inBackground(() -> serve(near, to, firstTarget + to));
                 }
               });
     }
