@@ -28,14 +28,14 @@ final class ControllerLinks implements AutoCloseable {
       var server = new ServerSocket(firstOwn + id, 50, InetAddress.getLoopbackAddress());
       servers.add(server);
       int to = id;
-      var unused =
-          inBackground(
-              () -> {
-                while (true) {
-                  Socket near = server.accept();
-                  var unusedEnd = inBackground(() -> serve(near, to, firstTarget + to));
-                }
-              });
+      var unused = inBackground(() -> accept(server, to, firstTarget + to));
+    }
+  }
+
+  private boolean accept(ServerSocket server, int to, int port) throws IOException {
+    while (true) {
+      Socket near = server.accept();
+      var unused = inBackground(() -> serve(near, to, port));
     }
   }
 
