@@ -5,6 +5,7 @@ import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.Limits;
 import java.io.Closeable;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The storage of a built-in store. The write log and the sweep journal make changes durable, so an
@@ -44,6 +46,16 @@ public interface RowEngine extends Closeable {
      */
     default boolean wouldCreate(Path folder) {
       return !Files.isDirectory(folder);
+    }
+
+    /** The folders that each get a {@link FlushStamp}, since each could be put back by itself. */
+    default List<Path> parts(Path folder) {
+      return List.of(folder);
+    }
+
+    /** Whether a start under release 0.6.0 deletes the stamp, so that its absence shows nothing. */
+    default boolean mayLoseStamp() {
+      return false;
     }
   }
 
@@ -104,6 +116,20 @@ public interface RowEngine extends Closeable {
 
   /** Its removals are durable only after the next {@link #flush}. */
   RowScan rawScan();
+
+  /**
+   * Begins to remove the rows of subjects that take no more writes here, on a thread of the
+   * caller's own. It gives a scan of whatever may still hold some, in which each row is cheap to
+   * remove.
+   */
+  default RowScan shed(Predicate<String> unwanted, Throttle pace) throws IOException {
+    return rawScan();
+  }
+
+  /** Whether its own work in the background has met a bad block since the last call. */
+  default boolean metDamage() {
+    return false;
+  }
 
   /**
    * Durably rids the engine's files of every row that was removed before the last {@link #flush}

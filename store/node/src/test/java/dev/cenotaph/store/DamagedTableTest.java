@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
+import dev.cenotaph.protocol.v1.StoreShards;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +75,27 @@ class DamagedTableTest {
     awaitMended();
     hurt.sweep();
     assertThat(hurt.count("ann")).isZero();
+  }
+
+  @Test
+  void soDoesOneWhoseReadMeetsIt() throws Exception {
+    assertThatThrownBy(() -> hurt.count("ann")).hasStackTraceContaining("checksum mismatch");
+
+    awaitMended();
+
+    assertThat(hurt.count("ann")).isEqualTo(5);
+  }
+
+  @Test
+  void soDoesOneThatIsPreparingASplit() throws Exception {
+    ShardState.Builder shard = copies.authority.state().toBuilder();
+    shard.setVersion(shard.getVersion() + 1000).setSplit(SplitPhase.PREPARING);
+    hurt.host().learn(StoreShards.newBuilder().setStore("main").addShards(shard).build());
+
+    awaitMended();
+
+    assertThat(hurt.store().portion().split()).isEqualTo(SplitPhase.PREPARING);
+    assertThat(hurt.count("ann")).isEqualTo(5);
   }
 
   private void awaitMended() throws Exception {

@@ -16,6 +16,7 @@ import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.EngineFiles;
 import dev.cenotaph.engines.LendingLog;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.participant.Throttle;
@@ -143,6 +144,21 @@ class BorrowingKeyValueTest extends RowEngineContract {
     try (RowEngine engine = open(root)) {
       engine.apply(rows(10, 50));
       assertThat(everyRow(engine)).containsExactlyInAnyOrderElementsOf(puts(rows(1, 100)));
+    }
+  }
+
+  @Test
+  void aPurgeNeedsNoRoomForOverwrittenValues() throws IOException {
+    try (RowEngine engine =
+        LendingLog.feeding(new KeyValueEngine(root, () -> Room.SPARE_BYTES + 2000), writeLog)) {
+      for (int offset = 1; offset <= 200; offset++) {
+        engine.apply(List.of(row(offset, "ann")));
+      }
+
+      engine.purge(purge(Throttle.NONE));
+
+      assertThat(borrowed()).isEmpty();
+      assertThat(everyRow(engine)).containsExactly(row(200, "ann"));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.replication.PrimaryLink;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.v1.LogPiece;
@@ -47,6 +48,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
   private final Runnable stopListening;
   private volatile ManagedChannel channel;
   private volatile boolean seeding;
+  private volatile boolean metDamage;
   private volatile Runnable onTurn = () -> {};
 
   // Guarded by this.
@@ -143,7 +145,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
           }
         },
         new Metadata());
-    call.sendMessage(position(context.identity().shard(), from));
+    call.sendMessage(positionOf(from));
     call.halfClose();
     return new Subscription() {
       @Override
@@ -164,7 +166,11 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     seeding = true;
     try {
       store.requireRoom();
-      Position position = position(context.identity().shard(), from);
+      Position.Builder asked = positionOf(from).toBuilder();
+      if (!listener.takesDamaged() && (metDamage || context.damage().found() != null)) {
+        asked.addDamaged(context.identity().node());
+      }
+      Position position = asked.build();
       blocking(
           () ->
               FolderTransfer.seed(
@@ -172,9 +178,10 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
       // In a move, these rows take the place of those that the old node has.
       boolean moving = context.peers().copiesOf(context.identity().shard()).size() > 1;
       String damage =
-          listener.takesDamaged() || (from.offset() == 0 && !moving)
+          listener.takesDamaged() || (from.offset() == 0 && !moving && followsOnlyCopy())
               ? null
               : context.data().dropIncomingIfDamaged(context.identity().store().kind());
+      metDamage = damage != null;
       if (damage == null) {
         listener.onFetched();
       } else {
@@ -185,6 +192,23 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     } finally {
       seeding = false;
     }
+  }
+
+  /** Such a primary's damaged backup may be the best that there is. */
+  private boolean followsOnlyCopy() {
+    return context.peers().copyCountOf(primaryStore, context.identity().shard()) == 1;
+  }
+
+  /**
+   * By the epoch that wrote its last record. A repair of the primary forgets any empty one since.
+   */
+  private Position positionOf(LogMarker from) {
+    Lineage lineage = context.data().lineage();
+    long epochId =
+        from.offset() > 0 && lineage.includes(from)
+            ? lineage.markAt(from.offset()).getEpochId()
+            : from.logId();
+    return position(context.identity().shard(), new LogMarker(epochId, from.offset()));
   }
 
   @Override

@@ -33,7 +33,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,7 @@ public final class CopySplit implements AutoCloseable {
   private static final long REPEAT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final double CLEANING_SHARE = 0.5;
+  private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final CopyContext context;
   private final NodeRole role;
@@ -217,7 +221,7 @@ public final class CopySplit implements AutoCloseable {
         return false;
       }
       try {
-        var pace = new DutyCycle(System::nanoTime, () -> CLEANING_SHARE);
+        var pace = new DutyCycle(System::nanoTime, cleaningShare(now.store()));
         now.store().keepOnly(now.portion(), pace.after(this::checkOpen));
       } finally {
         host.cleaning().release();
@@ -225,6 +229,19 @@ public final class CopySplit implements AutoCloseable {
       LOG.info("Shard {} has dropped the other half's rows", now.portion().shard());
     }
     return onUpkeep(() -> replaceOldBackups(now));
+  }
+
+  /** A cleaning rests only while the copy has writes to protect. */
+  private static DoubleSupplier cleaningShare(StoreIncarnation store) {
+    var lastOffset = new AtomicLong(-1);
+    var lastWriteNanos = new AtomicLong();
+    return () -> {
+      long offset = store.applier().offset();
+      if (lastOffset.getAndSet(offset) != offset) {
+        lastWriteNanos.set(System.nanoTime());
+      }
+      return System.nanoTime() - lastWriteNanos.get() < IDLE_AFTER_NANOS ? CLEANING_SHARE : 1;
+    };
   }
 
   /**
@@ -250,16 +267,25 @@ public final class CopySplit implements AutoCloseable {
     if (backups.restorable().stream().filter(old).anyMatch(not(displaced::contains))) {
       now.store().backup();
     }
-    for (Backup backup : backups.all()) {
-      if (old.test(backup)
-          && !backups.restorable().contains(backup)
-          && namedAside.add(backup.folder())) {
+    List<Path> aside =
+        Stream.concat(
+                backups.all().stream()
+                    .filter(old)
+                    .filter(not(backups.restorable()::contains))
+                    .map(Backup::folder),
+                now.portion().split() == NOT_SPLITTING
+                    ? Stream.empty()
+                    : backups.lostLogs().folders().stream())
+            .toList();
+    for (Path folder : aside) {
+      if (namedAside.add(folder)) {
         LOG.warn(
             "The split waits until {} expires, which is set aside. To go on sooner, stop the node and move it away",
-            backup.folder());
+            folder);
       }
     }
-    return backups.all().stream().noneMatch(old)
+    return aside.isEmpty()
+        && backups.all().stream().noneMatch(old)
         && !backups.isDeleting()
         && !context.data().isBeingReplaced();
   }

@@ -2,8 +2,10 @@ package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DiskRoom;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Lineage;
@@ -33,6 +35,9 @@ final class Reseed implements AutoCloseable {
   /** Each attempt costs the primary a backup. */
   private static final Duration RETRY = Duration.ofSeconds(5);
 
+  /** By then the primary's rows may have shrunk. */
+  private static final long LACK_LASTS_NANOS = Duration.ofMinutes(5).toNanos();
+
   /** A primary repeats its greeting ten times a second. */
   private static final long REQUEST_LASTS_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -58,6 +63,9 @@ final class Reseed implements AutoCloseable {
 
   /** The copies that have given way for their damage. On the loop. */
   private final Set<String> damaged = new HashSet<>();
+
+  private Room.@Nullable Lack lack;
+  private long lackNanos;
 
   private volatile @Nullable Request request;
   private volatile @Nullable Fetch fetching;
@@ -133,6 +141,12 @@ final class Reseed implements AutoCloseable {
         refusal = "It must be rebuilt, but the disk of " + full + " is nearly full";
         throw new IOException(refusal);
       }
+      // Each attempt costs the primary a backup, so a lack is first looked at again here.
+      if (lack != null
+          && loop.nanos() - lackNanos < LACK_LASTS_NANOS
+          && lack.standsIn(DiskRoom.forWorkIn(context.layout().data()))) {
+        throw lack;
+      }
       KeptLog kept = wanted.kept();
       if (kept != null) {
         // Damaged rows would be fetched in vain, again and again.
@@ -165,11 +179,21 @@ final class Reseed implements AutoCloseable {
         damaged.add(primary);
         refusal = primary + " sends it no backup. " + Status.fromThrowable(e).getDescription();
       }
+      if (e instanceof Room.Lack found && !found.equals(lack)) {
+        noteLack(found);
+      }
       failed = new Request(primary, wanted.lineage(), wanted.kept(), System.nanoTime());
       busy.set(false);
     } finally {
       keepOnlyFrom(null);
     }
+  }
+
+  private void noteLack(Room.Lack found) {
+    lack = found;
+    lackNanos = loop.nanos();
+    refusal = "It must be rebuilt. " + found.getMessage();
+    context.damage().cannotMend(found.getMessage() + " in " + context.layout().data());
   }
 
   /** The backup, if it has arrived and is still wanted. On the upkeep thread. */
