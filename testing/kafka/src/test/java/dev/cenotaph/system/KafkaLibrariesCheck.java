@@ -158,7 +158,7 @@ class KafkaLibrariesCheck extends KafkaFixture {
     Process app =
         start(topic, Stream.concat(Stream.of("twice"), subjects.stream()).toArray(String[]::new));
     BufferedReader said = app.inputReader(UTF_8);
-    for (String line; !"judged".equals(line = said.readLine()); ) {
+    for (String line = said.readLine(); !"judged".equals(line); line = said.readLine()) {
       assertThat(line).isEqualTo("sent");
     }
     stage.lead(topic, 1);

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.barrier;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FenceLog;
@@ -59,6 +60,21 @@ class StampsTest {
       compared += latestStamp > 0 && leastLast < Long.MAX_VALUE ? 1 : 0;
     }
     assertThat(compared).isGreaterThan(500);
+  }
+
+  @Test
+  void theStampGoesOnWithOneSlowClockAndOneDeadMember() {
+    long hourMs = 3_600_000;
+    long diedAtMs = 2 * hourMs;
+    long nowMs = diedAtMs + hourMs / 6;
+    Quorum quorum = new Quorum(having, 3);
+    hear(quorum, 1, 1, diedAtMs);
+    for (long ms = diedAtMs; ms <= nowMs; ms += 1000) {
+      hear(quorum, 0, 1, ms - hourMs);
+      hear(quorum, 2, 1, ms);
+    }
+    long stampMs = quorum.stamps(1).stampMs();
+    expectedToFail("topics-11", () -> assertThat(nowMs - stampMs).isLessThan(60_000));
   }
 
   @Test
