@@ -27,3 +27,7 @@ A write takes one more round trip: two statements of the library's instead of on
 | MariaDB | 60% | 38% | 10% |
 
 So the check costs about a third of the rate of the smallest writes when the CPU is the limit. The 68% of 0.6.0 was measured on eight cores, and is not comparable.
+
+## What went wrong
+
+With the last check, `check-service` passed the open transactions of two Python databases that take no lock. Its pause came before the check, which then saw the tombstone, and left only a gap that the test could not hit. The test route now pauses after the check.

@@ -178,6 +178,14 @@ class Service(Generic[Tx]):
     @contextmanager
     def write_all(self, generations: Mapping[str, int]) -> Iterator[Tx]:
         """Like `write`, for several subjects and with one call to the gate. All pass, or none."""
+        with self.write_and_pause(generations, lambda: None) as tx:
+            yield tx
+
+    @contextmanager
+    def write_and_pause(
+        self, generations: Mapping[str, int], pause: Callable[[], None]
+    ) -> Iterator[Tx]:
+        """For `check-service`. It pauses after the last check, which would hide a missing lock."""
         claims = sorted(generations.items())
         if (trust := self._trust()) and all(type(g) is int and g > 0 for _, g in claims):
             try:
@@ -187,6 +195,7 @@ class Service(Generic[Tx]):
                     yield tx
                     self._check_again(tx, claims, trust)
                     self._leave(tx, claims, fenced=True)
+                    pause()
                 return
             except _Guarded as guarded:
                 raise self._refusal(guarded.refused) from None
@@ -205,6 +214,7 @@ class Service(Generic[Tx]):
                     yield tx
                     self._check_again(tx, claims, None)
                     self._leave(tx, claims, fenced)
+                    pause()
                 return
             except _Guarded as guarded:
                 raise self._refusal(guarded.refused) from None

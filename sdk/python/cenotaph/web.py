@@ -182,9 +182,9 @@ def _test(service: Service[Tx], test: TestRoutes[Tx], call: str, body: Any) -> _
     try:
         if call == "test/write":
             subject = _subject(_field(body, "subject", str))
-            with service.write(subject, _number(body, "generation")) as tx:
+            claim, hold_s = {subject: _number(body, "generation")}, _number(body, "hold_ms") / 1000
+            with service.write_and_pause(claim, lambda: time.sleep(hold_s)) as tx:
                 test.fill(tx, subject)
-                time.sleep(_number(body, "hold_ms") / 1000)
         elif call == "test/read":
             subject = _subject(_field(body, "subject", str))
             return 200, {
