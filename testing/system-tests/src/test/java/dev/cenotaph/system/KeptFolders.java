@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 final class KeptFolders {
   private static final String WRITTEN_IN = "/tmp/cenotaph-kept";
   private static final List<String> NAMING_THE_PLACE =
-      List.of("node.json", "data/archived-in", "data/witnessed-archive");
+      List.of("node.json", "data/archived-in", "data/witnessed-archive", "data/last-archive");
 
   /** A kept cluster's ports are fixed, so builds on one machine take turns by holding this one. */
   static final int TURN_PORT = 29_400;
