@@ -9,13 +9,20 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The engine behind each kind of store. */
 public final class Engines {
   private Engines() {}
 
   /** An engine that has this file from the moment that it is created. */
-  private record Rooted(RowEngine.Opener engine, String root) implements RowEngine.Opener {
+  private record Rooted(
+      RowEngine.Opener engine, String root, boolean mayLoseStamp, List<String> partNames)
+      implements RowEngine.Opener {
+    Rooted(RowEngine.Opener engine, String root, String... partNames) {
+      this(engine, root, false, List.of(partNames));
+    }
+
     @Override
     public RowEngine open(Path folder) throws IOException {
       return engine.open(folder);
@@ -25,15 +32,20 @@ public final class Engines {
     public boolean wouldCreate(Path folder) {
       return !Files.exists(folder.resolve(root));
     }
+
+    @Override
+    public List<Path> parts(Path folder) {
+      return partNames.stream().map(folder::resolve).toList();
+    }
   }
 
   public static RowEngine.Opener of(StoreKind kind) {
     return switch (kind) {
-      case KEY_VALUE -> new Rooted(KeyValueEngine::new, "CURRENT");
-      case QUEUE -> new Rooted(QueueEngine::new, "CURRENT");
-      case APPEND_LOG -> new Rooted(AppendLogEngine::new, "manifest");
-      case BLOB -> new Rooted(BlobEngine::new, "index/CURRENT");
-      case SEARCH -> new Rooted(SearchEngine::new, "rows/CURRENT");
+      case KEY_VALUE -> new Rooted(KeyValueEngine::new, "CURRENT", "");
+      case QUEUE -> new Rooted(QueueEngine::new, "CURRENT", "");
+      case APPEND_LOG -> new Rooted(AppendLogEngine::new, "manifest", true, List.of(""));
+      case BLOB -> new Rooted(BlobEngine::new, "index/CURRENT", "index");
+      case SEARCH -> new Rooted(SearchEngine::new, "rows/CURRENT", "rows", "text");
       case EXTERNAL ->
           throw new IllegalArgumentException("An external store runs its own agent instead");
     };

@@ -10,6 +10,7 @@ import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.LogSegment;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ScratchCopy;
@@ -31,6 +32,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +70,9 @@ final class Packs {
 
   /** That segment's name as a pack, if it was lent. The log may still add to it. */
   private volatile @Nullable Long borrowed;
+
+  /** The same, but it outlasts the loan. */
+  private volatile @Nullable Long lastBorrowed;
 
   Packs(Path root) throws IOException {
     folder = root.resolve("packs");
@@ -112,6 +117,7 @@ final class Packs {
       endLoan();
       long name = names.nextLong();
       borrowed = segment.linkAs(new LogSegment.Name(file(name))) ? name : null;
+      lastBorrowed = borrowed == null ? lastBorrowed : borrowed;
       offered = segment;
     }
     Long pack = borrowed;
@@ -131,8 +137,12 @@ final class Packs {
     offered = null;
   }
 
-  /** Makes the names of borrowed segments durable. Their bytes already are. */
+  /** Makes the borrowed segments durable. */
   void sync() throws IOException {
+    Long last = lastBorrowed;
+    if (last != null) {
+      BorrowedSegments.syncNewest(file(last));
+    }
     DurableFiles.sync(folder);
   }
 
@@ -141,12 +151,18 @@ final class Packs {
     Path to = new Packs(root).folder;
     first.run();
     Long growing = borrowed;
-    Set<Long> sealed = sealed().keySet();
-    for (long pack : sealed) {
-      Snapshots.share(file(pack), to);
+    Set<Long> all = new HashSet<>(sealed().keySet());
+    if (growing != null) {
+      all.add(growing);
     }
-    if (growing != null && !sealed.contains(growing)) {
-      BulkFiles.copy(file(growing), to.resolve(file(growing).getFileName()));
+    Long last = lastBorrowed;
+    for (long pack : all) {
+      // One segment has several names if its loan ended and it was borrowed again.
+      if (last != null && all.contains(last) && Files.isSameFile(file(pack), file(last))) {
+        BulkFiles.copy(file(pack), to.resolve(file(pack).getFileName()));
+      } else {
+        Snapshots.share(file(pack), to);
+      }
     }
     DurableFiles.sync(to);
   }

@@ -6,6 +6,7 @@ import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.readAll;
 import static dev.cenotaph.engines.Rows.tombstones;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.Io;
@@ -73,6 +74,22 @@ class BorrowingBlobTest extends RowEngineContract {
     assertThat(EngineFiles.holding(copy, "Bob's blob")).isEmpty();
     try (RowEngine blobs = open(copy)) {
       assertThat(readAll(10, at -> blobs.scan(at, 10, SHOW_ALL))).containsExactly(ANNS);
+    }
+  }
+
+  /**
+   * The log may have synced it only in its journal. A device stands in for it, and cannot be
+   * synced.
+   */
+  @Test
+  void aFlushSyncsTheSegmentThatIsBorrowed() throws IOException {
+    try (RowEngine blobs = open(root)) {
+      blobs.apply(List.of(ANNS));
+      Path pack = MoreFiles.listFiles(root.resolve("packs")).get(0);
+      Files.delete(pack);
+      Files.createSymbolicLink(pack, Path.of("/dev/null"));
+
+      assertThatIOException().isThrownBy(blobs::flush);
     }
   }
 

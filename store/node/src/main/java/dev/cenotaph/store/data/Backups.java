@@ -11,6 +11,7 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -34,6 +35,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A copy's backups, in numbered folders. One is built under another name and renamed when it is
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
+  private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
 
   /** The disk's budget is lifted once a backup's writing, or a checkpoint, has taken this long. */
   static final Duration LONGEST_FLUSH = Duration.ofSeconds(40);
@@ -78,6 +81,13 @@ public final class Backups implements BackupCatalog {
 
   private final InstantSource clock;
   private final SetAsideClock setAsideClock;
+  private final LostLogs lostLogs;
+
+  private enum Use {
+    RESTORE,
+    RESTORE_ONLY_COPY,
+    SET_ASIDE
+  }
 
   /** Changes a copy of a backup's snapshot. */
   interface Edit {
@@ -100,7 +110,10 @@ public final class Backups implements BackupCatalog {
     blobs = store.kind() == StoreKind.BLOB;
     needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
+    requireOwn(draft());
+    requireOwn(Folders.trashBeside(draft()));
     Folders.retire(draft());
+    lostLogs = new LostLogs(layout.log(), retention, clock, setAsideClock);
     List<Backup> found = new ArrayList<>();
     for (Path folder : MoreFiles.listFiles(root).stream().sorted().toList()) {
       String name = folder.getFileName().toString();
@@ -119,6 +132,31 @@ public final class Backups implements BackupCatalog {
     }
   }
 
+  /** The folder of the backups may be shared, and these are common names. */
+  private static void requireOwn(Path unfinished) throws IOException {
+    if (Files.exists(unfinished)
+        && !(Files.isDirectory(unfinished)
+            && new FolderDisk(unfinished).list().stream().allMatch(OwnNames.BACKUP::has))) {
+      throw new IOException(
+          unfinished
+              + " has files that this node did not write, and the node needs that name. Move it away");
+    }
+  }
+
+  /** The logs that are kept beside the backups that are set aside. */
+  public LostLogs lostLogs() {
+    return lostLogs;
+  }
+
+  /** The folders with rows that may exist nowhere else. */
+  public List<Path> keptAside() {
+    List<Backup> restorable = restorable();
+    return Stream.concat(
+            all().stream().filter(each -> !restorable.contains(each)).map(Backup::folder),
+            lostLogs.folders().stream())
+        .toList();
+  }
+
   private SetAsideMark markIn(Path folder) {
     return new SetAsideMark(folder, clock);
   }
@@ -131,6 +169,7 @@ public final class Backups implements BackupCatalog {
           markIn(backup.folder()).noteRunning();
         }
       }
+      lostLogs.noteRunning();
     }
   }
 
@@ -225,6 +264,7 @@ public final class Backups implements BackupCatalog {
         .map(this::entryOf)
         .forEach(entry -> byId.putIfAbsent(entry.id(), entry));
     Optional.ofNullable(drafted).ifPresent(entry -> byId.putIfAbsent(entry.id(), entry));
+    lostLogs.entries().forEach(entry -> byId.put(entry.id(), entry));
     return List.copyOf(byId.values());
   }
 
@@ -235,7 +275,13 @@ public final class Backups implements BackupCatalog {
         newest.isPresent()
             ? newest.get().entry().takenAtMs()
             : Math.min(changedAtMs(root), changedAtMs(FolderOwner.fileIn(layout)));
-    return sinceMs + every.toMillis() <= clock.millis();
+    return sinceMs + every.toMillis() <= clock.millis()
+        || (sinceMs < Long.MAX_VALUE && isYetToCome(sinceMs));
+  }
+
+  /** Such a date came from a clock that was ahead, so the true one may be long past. */
+  private boolean isYetToCome(long dateMs) {
+    return setAsideClock.isAheadOfBoth(dateMs - CLOCK_SLACK.toMillis());
   }
 
   private static long changedAtMs(Path path) throws IOException {
@@ -249,12 +295,19 @@ public final class Backups implements BackupCatalog {
    * @param applied how far the log had been applied before this call
    */
   public Backup take(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, false);
+    return take(engine, applied, Use.RESTORE);
+  }
+
+  /**
+   * The same for a shard's only copy. It shares no file with the data, so one bad block spares it.
+   */
+  Backup takeApart(JournaledEngine engine, LogMarker applied) throws IOException {
+    return take(engine, applied, Use.RESTORE_ONLY_COPY);
   }
 
   /** Takes a backup that is set aside from the start, so that it displaces no other. */
   public Backup takeAside(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, true);
+    return take(engine, applied, Use.SET_ASIDE);
   }
 
   /** On the thread that prunes. */
@@ -313,7 +366,7 @@ public final class Backups implements BackupCatalog {
     markIn(folder).write(setAsideClock.latestMs());
   }
 
-  private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
+  private Backup take(JournaledEngine engine, LogMarker applied, Use use) throws IOException {
     Path folder = root.resolve(nameOf(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     String id = folder.getFileName().toString();
@@ -323,6 +376,9 @@ public final class Backups implements BackupCatalog {
     try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
+      if (use == Use.RESTORE_ONLY_COPY) {
+        unshareDraft();
+      }
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
       FolderOwner.label(draft(), layout);
@@ -332,7 +388,7 @@ public final class Backups implements BackupCatalog {
           .through(applied.offset())
           .unnumbered()
           .write(new FolderDisk(draft()));
-      if (aside) {
+      if (use == Use.SET_ASIDE) {
         markAside(draft());
       }
       backup = publish(folder);
@@ -342,6 +398,23 @@ public final class Backups implements BackupCatalog {
     }
     prune();
     return backup;
+  }
+
+  /** Without a backup the log would grow until it filled the disk, so a shared one is better. */
+  private void unshareDraft() throws IOException {
+    try {
+      DiskRoom.forWorkIn(root)
+          .use(
+              Folders.bytes(draft()),
+              "give a backup its own files",
+              () -> Folders.unshare(draft()));
+    } catch (Room.Lack e) {
+      LoggerFactory.getLogger(Backups.class)
+          .error(
+              "{} in {}. It shares the data's, so one bad block can spoil both",
+              e.getMessage(),
+              root);
+    }
   }
 
   /** A folder that stayed without being listed would escape every scrub and certificate. */
@@ -393,7 +466,8 @@ public final class Backups implements BackupCatalog {
   private static long fill(Path copy, Backup old, Edit edit) throws IOException {
     try {
       DurableFiles.createFolder(copy);
-      Folders.copy(old.data(), copy);
+      DiskRoom.forWorkIn(copy)
+          .use(old.bytes(), "scrub a backup", () -> Folders.copy(old.data(), copy));
       edit.apply(copy);
       Folders.sync(copy);
       return Folders.bytes(copy);
@@ -408,6 +482,7 @@ public final class Backups implements BackupCatalog {
    * ones take many calls.
    */
   public void prune() throws IOException {
+    lostLogs.prune();
     noteRunning();
     long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
     Folders.Deleter inTime = folder -> BulkFiles.deleteFolder(folder, blobs, untilNanos);
@@ -431,7 +506,7 @@ public final class Backups implements BackupCatalog {
   private synchronized boolean hasExpired(Backup backup) {
     return setAsideAtMs.containsKey(backup.folder())
         ? setAsideClock.hasPassed(expiryOf(backup))
-        : expiryOf(backup) <= clock.millis();
+        : expiryOf(backup) <= clock.millis() || isYetToCome(backup.entry().takenAtMs());
   }
 
   private synchronized List<Backup> due() {

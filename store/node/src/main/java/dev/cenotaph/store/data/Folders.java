@@ -1,5 +1,7 @@
 package dev.cenotaph.store.data;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.List;
 
@@ -61,6 +64,21 @@ public final class Folders {
         BulkFiles.copy(path, copy);
       }
     }
+  }
+
+  /** Durably gives each file that has another name bytes of its own. */
+  static void unshare(Path folder) throws IOException {
+
+    List<Path> paths = FileTrees.walk(folder);
+    for (Path file : paths) {
+      if (Files.isRegularFile(file, NOFOLLOW_LINKS)
+          && (int) Files.getAttribute(file, "unix:nlink") > 1) {
+        Path copy = file.resolveSibling(file.getFileName() + ".new");
+        BulkFiles.copy(file, copy);
+        Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    sync(paths.stream().filter(Files::isDirectory).toList());
   }
 
   static void sync(Path folder) throws IOException {

@@ -4,7 +4,6 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.BulkFiles;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Gathers a value in memory while it fits in a log frame, and in a side file after that. */
 public final class StagedUpload implements Upload, Staging.Open {
@@ -49,6 +49,7 @@ public final class StagedUpload implements Upload, Staging.Open {
     }
     small = small.concat(piece);
     if (size > Limits.VALUE_BYTES) {
+      staging.claim(small.size());
       file = staging.onDisk(this::spill);
       small = ByteString.EMPTY;
     }
@@ -119,7 +120,12 @@ public final class StagedUpload implements Upload, Staging.Open {
   public synchronized void close() {
     staging.closed(this);
     if (file != null) {
-      Io.run(file::close);
+      try {
+        file.close();
+      } catch (IOException e) {
+        LoggerFactory.getLogger(StagedUpload.class)
+            .warn("Cannot close a discarded value: {}", e.toString());
+      }
       file = null;
       Staging.discard(path);
     }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.writable;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
@@ -112,6 +113,13 @@ public record OtherCopies(CopyContext context, int shard) {
   void askForRecord(String primary) {
     Position question = Position.newBuilder().setShard(shard).setNeedsRecord(true).build();
     context.peers().node(primary).ifPresent(node -> ask(context.config(), question, node));
+  }
+
+  /**
+   * Tells the copies that can be reached of confirmed writes that the shard has gone on without.
+   */
+  void tellOfLoss(LogMark lost) {
+    askEach(names().stream(), Position.newBuilder().setLost(lost), new ArrayList<>());
   }
 
   /** The furthest of a copy's log, data and backups, unless it does not answer. */

@@ -3,7 +3,6 @@ package dev.cenotaph.store.copies;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -14,6 +13,7 @@ import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.log.LogSizes;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.CopyMessage;
+import dev.cenotaph.store.v1.Echo;
 import dev.cenotaph.store.v1.Progress;
 import dev.cenotaph.store.writable.Acks;
 import java.io.IOException;
@@ -106,7 +106,14 @@ class LeaderTest {
     answer("c", Progress.newBuilder().setReady(true));
     List<CopyProcess> proposed = leader.propose(stateWith("a", "b"));
 
-    KnownBug.expectedToFail("late-1", () -> assertThat(proposed).isNull());
+    assertThat(proposed).isNull();
+    leader.receive(
+        CopyMessage.newBuilder()
+            .setEpoch(1)
+            .setFrom(process("c"))
+            .setEcho(Echo.newBuilder().setRound(1))
+            .build());
+    assertThat(leader.propose(stateWith("a", "b"))).contains(process("c"));
   }
 
   private static ShardState stateWith(String... inSync) {
