@@ -195,6 +195,14 @@ public record StoreSpec(
         nodeCount() < REPLICATED ? REPLACE_IT : "Keep that number of nodes");
   }
 
+  /**
+   * Whether this replica's node may hold a shard. Any may, unless it was laid out with one other
+   * shard, for which alone its primary's nodes trust it.
+   */
+  public boolean mayFollow(int node, int shard) {
+    return nodeCount() < shards || node >= shards || node == shard % shards;
+  }
+
   /** How many nodes it was laid out with. */
   public int nodeCount() {
     return nodes == 0 ? Math.max(shards, copies) : nodes;

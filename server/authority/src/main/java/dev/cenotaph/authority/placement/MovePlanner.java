@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one store's moves. It goes by where the copies will be once the present moves have ended,
@@ -36,6 +37,7 @@ public final class MovePlanner {
    *
    * @param hosts by node. Nodes on loopback have none, and may share a shard
    * @param zones by node, for those that have one
+   * @param replica how the store was laid out, if it is a backup-fed replica
    */
   public record Facts(
       StoreRoster roster,
@@ -43,7 +45,7 @@ public final class MovePlanner {
       List<ShardState> states,
       Map<Integer, String> hosts,
       Map<Integer, String> zones,
-      boolean replica) {
+      @Nullable StoreSpec replica) {
     /** Of every store in service whose copies can move. */
     public static List<Facts> all(View view, StoreMaps maps) {
       return view.shards().stores().keySet().stream()
@@ -82,7 +84,7 @@ public final class MovePlanner {
           view.shards().states(store),
           hosts,
           Maps.filterValues(zones, zone -> !zone.isEmpty()),
-          builtIn(view, maps, store).map(StoreSpec::primary).isPresent());
+          builtIn(view, maps, store).filter(spec -> spec.primary() != null).orElse(null));
     }
   }
 
@@ -200,7 +202,7 @@ public final class MovePlanner {
     Optional<Integer> to = target(shard, from);
     if (to.isPresent()) {
       Move.Builder move = plan.addMovesBuilder().setShard(shard).setFrom(from).setTo(to.get());
-      project(move.setReplica(facts.replica).build());
+      project(move.setReplica(facts.replica != null).build());
     }
     return to.isPresent();
   }
@@ -208,7 +210,7 @@ public final class MovePlanner {
   private Optional<Integer> target(int shard, int from) {
     return targets.stream()
         .filter(to -> !touched.get(shard).contains(to) && !sharesAHost(shard, from, to))
-        .filter(to -> !facts.replica || mayFollow(shard, to))
+        .filter(to -> facts.replica == null || facts.replica.mayFollow(to, shard))
         .filter(to -> zonesAfter(shard, from, to) >= zonesAfter(shard, from, from))
         .min(
             Comparator.<Integer>comparingLong(to -> -zonesAfter(shard, from, to))
@@ -229,16 +231,5 @@ public final class MovePlanner {
     return host != null
         && holders.get(shard).stream()
             .anyMatch(other -> other != from && host.equals(facts.hosts.get(other)));
-  }
-
-  /**
-   * A replica's node follows one of the shards that were laid out, with its children. One that was
-   * laid out for a shard may follow no other.
-   */
-  private boolean mayFollow(int shard, int node) {
-    int laidOut = facts.roster.laidOutShards();
-    return node < laidOut
-        ? node == shard % laidOut
-        : shardsOn(node).stream().allMatch(other -> other % laidOut == shard % laidOut);
   }
 }

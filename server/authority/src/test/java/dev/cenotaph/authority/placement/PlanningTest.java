@@ -10,6 +10,8 @@ import dev.cenotaph.authority.state.v1.MovePlanOrBuilder;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.RosterNode;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ class PlanningTest {
           .forEach(node -> state.addInSyncBuilder().setNode(name + "-" + (char) node));
       states.add(state.setPrimary(state.getInSync(0).getNode()).build());
     }
-    return new MovePlanner.Facts(new StoreRoster(entry.build()), 1, states, hosts, Map.of(), false);
+    return new MovePlanner.Facts(new StoreRoster(entry.build()), 1, states, hosts, Map.of(), null);
   }
 
   /** Each letter is a node's zone. */
@@ -52,7 +54,7 @@ class PlanningTest {
     MovePlanner.Facts plain = store("kv", zones.length(), Map.of(), shards);
     Map<Integer, String> byNode =
         Maps.toMap(plain.roster().nodes(), node -> zones.substring(node, node + 1));
-    return new MovePlanner.Facts(plain.roster(), 1, plain.states(), Map.of(), byNode, false);
+    return new MovePlanner.Facts(plain.roster(), 1, plain.states(), Map.of(), byNode, null);
   }
 
   private static List<String> moves(MovePlanOrBuilder plan) {
@@ -74,6 +76,18 @@ class PlanningTest {
     assertThat(planner.plan().getMovesList())
         .extracting(Move::getFrom)
         .containsExactlyInAnyOrder(0, 0, 0, 1, 1, 1, 2, 2, 2);
+  }
+
+  @Test
+  void oneNewNodeTakesAllTheShardsOfAReplicasNode() {
+    MovePlanner.Facts plain = store("mirror", 2, Map.of(), "0", "0", "0");
+    StoreSpec onOneNode = new StoreSpec("mirror", StoreKind.KEY_VALUE, 3, "kv").withCopies(1, 1);
+    var facts =
+        new MovePlanner.Facts(plain.roster(), 1, plain.states(), Map.of(), Map.of(), onOneNode);
+    var planner = new MovePlanner(facts, node -> true);
+
+    assertThat(planner.drain(0)).isEmpty();
+    assertThat(moves(planner.plan())).containsExactly("0: 0>1", "1: 0>1", "2: 0>1");
   }
 
   @Test

@@ -305,9 +305,7 @@ public final class Peers {
       return caller.stores().contains(store.name()) && !its.equals(store.name());
     }
 
-    return configured.get().nodeCount() < store.shards()
-        || number == shard % store.shards()
-        || number >= store.shards();
+    return configured.get().mayFollow(number, shard);
   }
 
   /**
