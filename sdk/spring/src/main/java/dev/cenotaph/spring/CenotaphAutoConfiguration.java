@@ -23,6 +23,8 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.Ordered;
 import org.springframework.jdbc.core.simple.JdbcClient;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.PlatformTransactionManager;
 
 /** Joins an application that has a bean of {@code Tables<JdbcClient>}. */
 @AutoConfiguration
@@ -47,8 +49,10 @@ public class CenotaphAutoConfiguration {
   }
 
   @Bean
-  Fence cenotaphFence(Service service, DataSource source) {
-    return new Fence(service, source);
+  Fence cenotaphFence(
+      Service service, DataSource source, ObjectProvider<PlatformTransactionManager> managers) {
+    return new Fence(
+        service, source, managers.getIfUnique(() -> new JdbcTransactionManager(source)));
   }
 
   /** It checks the hubs' token itself, and comes before the application's own security. */
