@@ -1,7 +1,6 @@
 import {
   type Database,
   EPOCH,
-  GUARDED,
   type PostgresClient,
   PostgreSQL,
   type Standing,
@@ -9,9 +8,16 @@ import {
 import { Refused, Unavailable } from "./errors.js";
 import type { Claim, Gate } from "./gate.js";
 import { checked } from "./ids.js";
-import { continues, LocalFence } from "./local.js";
+import { continues, type Local, LocalFence, Moved } from "./local.js";
 import { PAGE_ROWS, pageOf } from "./pages.js";
-import { countable, type Kept, requireListed } from "./tables.js";
+import {
+  countable,
+  forbidFilters,
+  isDenial,
+  type Kept,
+  requireListed,
+  requireUnfiltered,
+} from "./tables.js";
 import { Tally } from "./tally.js";
 import { Unanswered } from "./unanswered.js";
 
@@ -24,6 +30,9 @@ const UNDATED =
 const UNEXPLAINED =
   "The reopened subject has more rows than its last write left, so a restore may have brought" +
   " erased ones back. Delete those that are old, and call the service's acceptRows";
+const MAYBE_KEPT =
+  "The subject was reopened under an earlier library, and its kept rows may be from before its" +
+  " erasure. Delete those that are, and call the service's acceptRows";
 const KEPT =
   "The reopened subject has kept rows from before its erasure, which would pass for new ones." +
   " Delete them, or give the person a new subject id";
@@ -82,7 +91,7 @@ export interface EraseCall {
   progress: string;
   limit: number;
   targets: Target[];
-  local?: { epoch: number; guarded: number };
+  local?: Local;
 }
 
 /** The guards alone cannot decide. */
@@ -170,6 +179,7 @@ export class Service<Tx> {
       try {
         return await this.#local!.database.transaction("write", async (tx) => {
           await this.#enterLocally(tx, ordered, trust);
+          await this.#noteKeptRows(tx, ordered);
           const result = await work(tx);
           await this.#leave(tx, ordered, true);
           return result;
@@ -177,7 +187,12 @@ export class Service<Tx> {
       } catch (error) {
         if (error instanceof Guarded) {
           const refused = error.refused.map(({ subject, generation }) => ({ subject, generation }));
-          await this.gate.remember(refused, this.#unanswered?.keep);
+          // The caller hears "refused" only once the event is durable.
+          if (!(await this.gate.remember(refused, this.#unanswered?.keep))) {
+            throw new Unavailable(
+              "The write's refusal cannot be put on record. Nothing was written",
+            );
+          }
           const { guard } = error.refused[0]!;
           throw new Refused(guard % 2 === 1 ? "stale_generation" : "erased", guard);
         }
@@ -191,6 +206,7 @@ export class Service<Tx> {
         return await this.database.transaction("write", async (tx) => {
           await this.#enter(tx, ordered);
           if (fenced) await this.#requireExplained(tx, ordered);
+          await this.#noteKeptRows(tx, ordered);
           const result = await work(tx);
           await this.#leave(tx, ordered, fenced);
           return result;
@@ -231,9 +247,7 @@ export class Service<Tx> {
       if (!current && undated && (await this.#hasRows(tx, subject))) {
         throw new Unavailable(UNDATED);
       }
-      if (current && !undated && (await this.#tally.isExceeded(tx, { subject, generation }))) {
-        throw new Unavailable(UNEXPLAINED);
-      }
+      if (current && !undated) await this.#requireNewRows(tx, { subject, generation });
       return { generation, erased, value: current ? await query(tx) : null };
     });
   }
@@ -242,43 +256,89 @@ export class Service<Tx> {
   acceptRows(subject: string): Promise<void> {
     return this.database.transaction("sweep", async (tx) => {
       const generation = await this.database.lockGuard(tx, checked(subject));
-      await this.#tally.take(tx, { subject, generation });
+      await this.#accept(tx, { subject, generation });
     });
+  }
+
+  async #accept(tx: Tx, claim: Claim): Promise<void> {
+    await this.#tally.take(tx, claim);
+    await this.#tally.callKeptRowsNew(tx, claim);
+  }
+
+  /** If a reopened subject has none before a write, all later ones are new. */
+  async #noteKeptRows(tx: Tx, claims: readonly Claim[]): Promise<void> {
+    for (const claim of claims) {
+      if ((await this.#hasUndatedKeptRows(tx, claim)) === false) {
+        await this.#tally.callKeptRowsNew(tx, claim);
+      }
+    }
+  }
+
+  /** Null if that is settled already. The library of 0.5.0 raised guards over kept rows. */
+  async #hasUndatedKeptRows(tx: Tx, claim: Claim): Promise<boolean | null> {
+    const reopened = claim.generation > 1 && claim.generation % 2 === 1;
+    if (!reopened || (await this.#tally.hasNewKeptRows(tx, claim))) return null;
+    return (await this.#retained(tx, claim.subject)).length > 0;
+  }
+
+  async #requireNewRows(tx: Tx, claim: Claim): Promise<void> {
+    if (await this.#tally.isExceeded(tx, claim)) throw new Unavailable(UNEXPLAINED);
+    if (await this.#hasUndatedKeptRows(tx, claim)) throw new Unavailable(MAYBE_KEPT);
   }
 
   async answerState(): Promise<object> {
     return this.database.transaction("read", async (tx) => {
       const state = await this.database.state(tx);
-      const now = await this.#local?.database.standing(tx as Tx & PostgresClient, GUARDED);
-      const local = now && { epoch: now.epoch, guarded: now.guard };
+      const look = await this.#local?.database.look(tx as Tx & PostgresClient);
+      const local = look && {
+        epoch: look.now.epoch,
+        guarded: look.now.guarded,
+        server: look.server ?? undefined,
+      };
       return { protocol: 1, level: "fenced", ...state, ...(local && { local }) };
     });
   }
 
-  /** Null if the mark is not the expected one. */
+  /** Null if the mark, the server or the guards are not the expected ones. */
   async answerErase(call: EraseCall): Promise<object | null> {
     const { expect, mark, progress, limit, targets, local } = call;
     const sharing = local && this.#local?.database;
-    const answer = await this.database.transaction("sweep", async (tx) => {
-      if (!(await this.database.replaceState(tx, expect, mark, progress))) return null;
-      if (local && sharing) {
-        await this.#save(tx, EPOCH, local.epoch);
-        await this.#save(tx, GUARDED, local.guarded);
-      }
-      const results = new Map<Claim, object>();
-      for (const target of [...targets].sort(bySubject)) {
-        await sharing?.stopSharing(tx as Tx & PostgresClient, target.subject);
-        results.set(target, await this.#sweep(tx, target, limit));
-      }
-      return { results: targets.map((target) => results.get(target)) };
-    });
+    const answer = await this.database
+      .transaction("sweep", async (tx) => {
+        if (!(await this.database.replaceState(tx, expect, mark, progress))) return null;
+        if (local) await this.#local?.saveEpoch(tx as Tx & PostgresClient, local);
+        const results = new Map<Claim, object>();
+        for (const target of [...targets].sort(bySubject)) {
+          await sharing?.stopSharing(tx as Tx & PostgresClient, target.subject);
+          results.set(target, await this.#sweep(tx, target, limit));
+        }
+        if (local) await this.#local?.saveGuarded(tx as Tx & PostgresClient, local);
+        return { results: targets.map((target) => results.get(target)) };
+      })
+      .catch((error: unknown) => {
+        if (error instanceof Moved) return null;
+        throw error;
+      });
     if (local && local.epoch % 2 === 0 && !this.#local?.trust()) this.#local?.lookSoon();
     return answer;
   }
 
   /** Throws UnlistedTables unless every table is accounted for. */
-  answerCount(subjects: readonly string[]): Promise<object> {
+  async answerCount(subjects: readonly string[]): Promise<object> {
+    try {
+      return await this.#countAll(subjects);
+    } catch (error) {
+      if (isDenial(error)) {
+        const impersonal = this.tables.impersonal ?? [];
+        await this.#local?.database.transaction("read", (tx) => requireUnfiltered(tx, impersonal));
+      }
+      throw error;
+    }
+  }
+
+  #countAll(subjects: readonly string[]): Promise<object> {
     return this.database.transaction("read", async (tx) => {
+      if (this.database instanceof PostgreSQL) await forbidFilters(tx as Tx & PostgresClient);
       const counts = [];
       for (const subject of subjects) counts.push(await this.tables.count(tx, subject));
       if (this.database instanceof PostgreSQL && subjects.length > 0) {
@@ -305,17 +365,9 @@ export class Service<Tx> {
       const rows = await this.tables.export?.(tx, subject, cursor, PAGE_ROWS);
       if (!rows) return null;
       const generation = await this.database.guard(tx, subject);
-      if (await this.#tally.isExceeded(tx, { subject, generation }))
-        throw new Unavailable(UNEXPLAINED);
+      await this.#requireNewRows(tx, { subject, generation });
       return { generation, ...pageOf(rows) };
     });
-  }
-
-  async #save(tx: Tx, key: string, number: number): Promise<void> {
-    const saved = await this.database.guard(tx, key);
-    if (saved === number || (saved > number && key === EPOCH)) return;
-    await this.database.lockGuard(tx, key);
-    await this.database.setGuard(tx, key, number);
   }
 
   async #enterLocally(tx: Tx & PostgresClient, claims: readonly Claim[], trust: Standing) {
@@ -347,9 +399,7 @@ export class Service<Tx> {
       const generation = now.guard;
       if (!continues(now, trust)) return null;
       if (generation % 2 === 0) return { generation, erased: true, value: null };
-      if (await this.#tally.isExceeded(tx, { subject, generation })) {
-        throw new Unavailable(UNEXPLAINED);
-      }
+      await this.#requireNewRows(tx, { subject, generation });
       return { generation, erased: false, value: await query(tx) };
     });
     // A reopening reaches the guard only with the subject's next write.
@@ -445,16 +495,15 @@ export class Service<Tx> {
   }
 
   async #sweep(tx: Tx, { subject, generation, expire }: Target, limit: number) {
-    if ((await this.database.lockGuard(tx, subject)) > generation) {
-      return { status: "done", removed: 0 };
-    }
+    const guard = await this.database.lockGuard(tx, subject);
+    if (guard > generation) return { status: "done", removed: 0, guard };
     await this.database.setGuard(tx, subject, generation);
     let removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
     for (const kept of expire ? this.#kept : []) {
       if (removed < limit) removed += (await kept.deleteDue?.(tx, subject, limit - removed)) ?? 0;
     }
     // An operator has said which of a reopened subject's rows are to stay.
-    if (generation % 2 === 1) await this.#tally.take(tx, { subject, generation });
+    if (generation % 2 === 1) await this.#accept(tx, { subject, generation });
     return { status: removed < limit ? "done" : "more", removed };
   }
 
