@@ -162,7 +162,7 @@ class DriftTest extends AttachedBank {
         "CREATE TRIGGER indexed BEFORE INSERT OR UPDATE ON people FOR EACH ROW EXECUTE FUNCTION "
             + function);
 
-    assertThat(faultDetails()).singleElement().asString().contains("copies into words");
+    assertThat(faultDetails()).singleElement().asString().contains("people.words may");
     add("", rule + ", \"words\": null}}");
     assertThat(faultDetails()).isEmpty();
   }
