@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ public final class PersonalTable {
     Column column = columns.get(columnName);
     checkArgument(column != null, "%s has no column %s", name, columnName);
     return column;
+  }
+
+  /** In the order of their names. */
+  public List<Column> columns() {
+    return columns.values().stream().sorted(Comparator.comparing(Column::name)).toList();
   }
 
   public boolean has(String columnName) {
@@ -100,6 +106,22 @@ public final class PersonalTable {
   /** Whether a sweep can leave a row that named its subject. */
   public boolean mayStay() {
     return anonymizes() || mayShare() || links.stream().anyMatch(link -> !link.owns());
+  }
+
+  /** The owning links that a row may lack. */
+  public List<Link> clearableLinks() {
+    return owningLinks().stream()
+        .filter(link -> !(link instanceof Link.Referrer))
+        .filter(
+            link ->
+                link.columns().stream().anyMatch(column -> !column.notNull())
+                    || (link instanceof Link.Join join && !join.conditionColumns().isEmpty()))
+        .toList();
+  }
+
+  /** Whether a row may have been nobody's, or someone else's, before it got its owners. */
+  public boolean changesHands() {
+    return moves() || (!owningLinks().isEmpty() && clearableLinks().equals(owningLinks()));
   }
 
   public boolean moves() {
