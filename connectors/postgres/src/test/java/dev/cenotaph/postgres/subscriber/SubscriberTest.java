@@ -190,6 +190,10 @@ class SubscriberTest extends AttachedBank {
     fence("cy", 2);
     copy.fence("cy", 2);
     copy.store.engine().conceal(MINUTE);
+    assertFails("CE002", copy.app, "TABLE items");
+    // It would hide the subject even with a lease, as one whose rows cannot move has.
+    copy.server.sql(
+        "SELECT setval('cenotaph.lease', cenotaph.epoch() + cenotaph.now_ms() + 60000)");
     assertThat(sql(copy.app, "SELECT id FROM items UNION ALL SELECT id FROM mails")).isEmpty();
     assertFails("40001", copy.app, "TABLE trades");
     assertWaitsFor("cy");
@@ -302,6 +306,7 @@ class SubscriberTest extends AttachedBank {
 
     erase("cy");
     copy.catchUp();
+    copy.store.engine().grant(() -> MINUTE);
 
     assertThat(sql(copy.app, "SELECT concat(sender, state) FROM gifts")).containsExactly("opened");
   }
