@@ -107,3 +107,21 @@ The class that defines a format gives its layout. These are the files:
 |---|---|---|
 | Certificates, checkpoints and audit exports | 1, in `format` | `DocumentType` |
 | A bench run's history | 3, in its manifest. Versions 1 and 2 are read too. | `Manifest` |
+
+## What 0.7.0 added
+
+Release 0.6.0 passes over all of these, so only the authority's commands wait for level 7.
+
+| Where | What |
+|---|---|
+| The authority's state | The fields marked `since_level = 7`, and the keys `u` (when a recovery's doubt ended) and `I` (calls by the subjects that share an identifier) |
+| A witness mark | `fence_position`, `fence_hash` and `stores_closed` |
+| A member's `heard-commits-1` | `HeardCommits.lost` |
+| An engine's folder | `flushed`, version 1, in each part. `Checkpoint.flush` says that it must be there, and 0.6.0 drops that field at its next checkpoint. |
+| A store node | `shard-N-lost.json`, version 1, in the spool, and `set-aside` in `log/lost-TIME/` |
+| PostgreSQL, whose schema stays at 5 | The tables `cenotaph.suspect`, `swept_batch` and `missing_move`, and rows of swept keys in the agent's `postgres-erasures` |
+| A service | Optional fields of protocol 1, and rows `kept GENERATION HASH` in `cenotaph_guard` |
+| A Kafka commit's metadata | `cenotaph FIRST LAST FROM-TO...`, defined by `Receipt` |
+| An Iceberg seal | `store` and `waits`. The hubs' folder may have empty `expired-at-TIME` files. |
+| A bucket | The object `.cenotaph-flat` under the prefix. Only its presence counts. |
+| Redis's `cenotaph:fences` | The fields `n:SUBJECT` and `logged` |
