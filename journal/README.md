@@ -208,6 +208,27 @@ describes the product as it is.
 - [The time that CI takes](ci-time.md)
 - [Trying to break moves, splits and recoveries](breaking-the-cluster.md)
 
+## The rules of 0.7.0
+
+Each of these replaced the patches for a group of bugs.
+
+- [A sure loss stops the shard](a-sure-loss-stops-the-shard.md)
+- [The fence at the commit](fence-at-the-commit.md)
+- [Trimming under a legal hold](kafka-holds.md)
+- [What a group has been given](kafka-receipts.md)
+- [Which broker the hub believes](kafka-views.md)
+- [The known server](known-server.md)
+- [No destructive act goes by an old word](leave-before-acting.md)
+- [One state and one pair of first dates for every view](one-state.md)
+- [PostgreSQL servers that may lack a move or a fence](postgres-servers-that-lag.md)
+- [One rule for PostgreSQL's triggers](postgres-trigger-rule.md)
+- [Rows with no link in PostgreSQL](postgres-unlinked-rows.md)
+- [Questions about a file of requests](questions-about-a-file.md)
+- [A service's waits](service-waits.md)
+- [The process witnesses, whatever copies it has](the-process-witnesses.md)
+- [Expiring an Iceberg table's history](iceberg-history.md)
+- [What a mark vouches for](what-a-mark-vouches-for.md)
+
 ## The code's shape
 
 - [Grouping the modules, and cutting the manual](layout-and-manual.md)

@@ -98,10 +98,8 @@ final class Tuning implements AutoCloseable {
       own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
 
   Tuning(Path folder) {
-    // With these checks, a merge that meets a bad block fails every later write. Without them a
-    // failed
-    // flush is tried again for ever, but outside a scratch copy FailedWrites ends the process
-    // first.
+    // With these checks, a merge that meets a bad block fails every later write. Without them, a
+    // failed flush is tried again for ever. Outside a scratch copy, FailedWrites ends that.
     database.setParanoidChecks(ScratchCopy.holds(folder));
     database.setListeners(
         List.of(
