@@ -18,12 +18,12 @@ These were weighed on paper, against the tester's eight files.
 
 ## The rule
 
-`Findings.ask` collects the questions. If a file has no other flaw, they become its flaws, and the file gets a confirmation: a digest of the columns' names and of the unended line. A reading that is given that code takes the file. So a caller that knows nothing of the code still gets no entries.
+`Findings.ask` collects the questions. If a file has no other flaw, they become its flaws, and the file gets a confirmation: a digest of the columns' names, of the values that were shown, and of the unended line. A reading that is given that code takes the file. So a caller that knows nothing of the code still gets no entries.
 
-A script's code fits tomorrow's download, since the values are not in it. It stops fitting when the download gains a column, or ends in the middle of a line.
+The first version left the values out, so that a script's code would fit tomorrow's download. That was [wrong](bugs/confirm-1-an-old-code-erases-denied-requests.md). A script that runs every day names each column with `--where` instead.
 
 On a terminal the questions come just before the usual "Erase?", and that one answer covers them. The console shows them with one button. Cenotaph's own columns raise no question in its own lists.
 
 ## What remains
 
-A code that was given for a column covers any later value in it, as `--where 'NAME=*'` does. The question shows a column's first eight values, and says if there are more.
+The question shows a column's first eight values, and says if there are more. A yes covers those others too, as `--where 'NAME=*'` does.

@@ -135,7 +135,7 @@ final class Findings {
   /**
    * Asks what only the operator knows.
    *
-   * @param about what a yes covers, which is the same for files that need the same answer
+   * @param about what a yes covers, which is all that the operator is shown
    */
   void ask(int line, String about, String question) {
     asked.putInt(about.length()).putUnencodedChars(about);

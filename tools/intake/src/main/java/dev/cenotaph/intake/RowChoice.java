@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
 
 /**
  * Decides which of a table's rows ask for an erasure. A privacy tool's download also lists requests
@@ -104,7 +105,7 @@ final class RowChoice {
       }
       found.ask(
           header.line(),
-          name,
+          name + new TreeSet<>(column.values.keySet()),
           "the column %s has %s. Does every one of those rows ask for an erasure?"
               .formatted(quote(name), describe(column)));
     }

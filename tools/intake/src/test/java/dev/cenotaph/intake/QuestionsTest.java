@@ -49,11 +49,12 @@ class QuestionsTest {
   }
 
   @Test
-  void aScriptsConfirmationFitsTheNextFileUnlessItHasAnotherColumn() {
-    String confirmation = read("ticket,subject\nT-1,cus-1\n", null).confirmation();
+  void aConfirmationFitsOnlyTheColumnsAndValuesThatWereShown() {
+    String confirmation = read("Status,subject\nok,cus-1\n", null).confirmation();
 
-    assertThat(read("ticket,subject\nT-2,cus-2\n", confirmation).entries()).hasSize(1);
-    assertThat(read("ticket,subject,Review\nT-2,cus-2,Failed\n", confirmation).entries()).isEmpty();
+    assertThat(read("Status,subject\nok,cus-2\nOK,cus-3\n", confirmation).entries()).hasSize(2);
+    assertThat(read("Status,subject\nok,cus-2\nno,cus-3\n", confirmation).entries()).isEmpty();
+    assertThat(read("Status,subject,Review\nok,cus-2,ok\n", confirmation).entries()).isEmpty();
   }
 
   @Test

@@ -44,7 +44,7 @@ final class Batch {
     if (file.confirmation() != null) {
       questions =
           ("%s raises questions:\n  %s\nIf only some rows ask for an erasure, choose them with"
-                  + " --where 'COLUMN=VALUE'. A script says yes to all with --confirm %s.")
+                  + " --where 'COLUMN=VALUE'. The value * takes any. --confirm %s says yes to all, for these values alone.")
               .formatted(
                   path,
                   file.flaws().stream().map(Remark::describe).collect(Collectors.joining("\n  ")),

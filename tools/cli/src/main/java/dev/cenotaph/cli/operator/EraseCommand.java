@@ -87,7 +87,7 @@ public final class EraseCommand extends ClusterCommand {
       names = "--confirm",
       paramLabel = "CODE",
       description =
-          "Say yes to the questions about the file's other columns and its last line. They end with the code, which stays the same while they do.")
+          "Say yes to the questions about the file's other columns and its last line. They end with the code, which fits only the values that they show.")
   @Nullable String confirmation;
 
   @Option(
