@@ -68,3 +68,10 @@ None was found that checks nothing. `ForeignChangesTest.rowsOpenThatTheLastRelea
 | `KafkaViewsTest` | Unlike its two siblings, it has no `@Timeout`. |
 | `ReportTest` | It names the download by the month at that moment, so it can fail as a month ends. |
 | `UnnoticedOldDisksTest.disksThatLackOnlyAuditEventsAreExposed` | It copies the disks of paused members. A member that has not yet stopped could remove a file during the copy. |
+
+## Changed after this reading
+
+No independent reader has checked these.
+
+- `OperatorsDayTest` expected a request whose first due date had passed to count as met once the date was moved. It now expects "Finished late" (counsel-10), and checks "met" on another erasure. It also had a requester press a button that the console no longer offers, and now checks that refusal through the command.
+- `KeyClockTest` is new in this release. Its fast clocks are now expected to fail (clocks-1).

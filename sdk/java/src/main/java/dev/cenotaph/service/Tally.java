@@ -18,6 +18,7 @@ record Tally(Guards guards, Tables<Connection> tables) {
   private static final long ALL_NEW = 2;
   private static final int LOOKS = 3;
   private static final int ROW_BITS = 32;
+  private static final long ROW_MASK = (1L << ROW_BITS) - 1;
   private static final int DIGEST_MASK = (1 << 20) - 1;
 
   private static final String UNEXPLAINED =
@@ -44,9 +45,20 @@ record Tally(Guards guards, Tables<Connection> tables) {
     return tally != NO_TALLY;
   }
 
-  /** The transaction holds the subject's guard, as it does for {@link #drop}. */
-  void take(Connection tx, Claim claim) throws SQLException {
-    guards.put(tx, key(claim), present(tx, claim.subject()));
+  /**
+   * How many rows other writes have added since this transaction's snapshot, which no count in it
+   * will see. It holds the subject's guard, as it does for {@link #take} and {@link #drop}.
+   */
+  long unseen(Connection tx, Claim claim) throws SQLException {
+    long seen = guards.get(tx, key(claim));
+    long latest = guards.lock(tx, key(claim));
+    return latest == seen || latest == NO_TALLY
+        ? 0
+        : Math.max(0, (latest & ROW_MASK) - (present(tx, claim.subject()) & ROW_MASK));
+  }
+
+  void take(Connection tx, Claim claim, long unseen) throws SQLException {
+    guards.put(tx, key(claim), present(tx, claim.subject()) + unseen);
   }
 
   /** For the length of a write, whose own rows would exceed it, or for good in a weaker store. */

@@ -41,18 +41,20 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
    * @param alone whether they must wait
    * @param trust what the write was passed by, or null if the gate has passed it
    * @param tallied whether the subject's rows are to be counted after the write
+   * @param unseen those of them that the transaction's snapshot lacks
    */
   record Hold(
       Claim claim,
       boolean shared,
       boolean alone,
       Guards.@Nullable Standing trust,
-      boolean tallied) {
+      boolean tallied,
+      long unseen) {
     Hold then(Hold later) {
       if (!claim.equals(later.claim)) {
         throw new UnavailableException(LOST);
       }
-      return new Hold(claim, later.shared, alone || later.alone, later.trust, later.tallied);
+      return new Hold(claim, later.shared, alone || later.alone, later.trust, later.tallied, Math.max(unseen, later.unseen));
     }
   }
 
@@ -122,10 +124,11 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
       if (tallied && rows.tally().isExceeded(tx, claim)) {
         throw new Refusals.Unrecorded(List.of(claim), Tally.unexplained());
       }
+      long unseen = tallied ? rows.tally().unseen(tx, claim) : 0;
       if (reopened) {
         rows.tally().drop(tx, claim);
       }
-      holds.add(new Hold(claim, shared, alone.contains(claim), trusted ? trust : null, tallied));
+      holds.add(new Hold(claim, shared, alone.contains(claim), trusted ? trust : null, tallied, unseen));
     }
     return holds;
   }
@@ -147,7 +150,7 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
           throw new UnavailableException(LOST);
         }
       } else if (hold.tallied) {
-        rows.tally().take(tx, claim);
+        rows.tally().take(tx, claim, hold.unseen);
       }
       if (hold.trust != null && !now.continues(hold.trust)) {
         doubted.add(claim);

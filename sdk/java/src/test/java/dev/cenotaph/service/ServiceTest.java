@@ -126,6 +126,29 @@ class ServiceTest {
     }
   }
 
+  @Test
+  void aWriteFromAnOlderSnapshotTalliesTheRowsThatItCannotSee() throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(Server.MYSQL, gate.port());
+        Connection slow = shop.pool.getConnection()) {
+      gate.generation = 3;
+      shop.write("ann", 3);
+      slow.setAutoCommit(false);
+      slow.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      assertThat(shop.count(slow, "ann")).isEqualTo(2);
+      shop.write("ann", 3);
+
+      FencedTransaction fenced = shop.service.join(slow);
+      fenced.write("ann", 3);
+      shop.fill(slow, "ann");
+      fenced.commit();
+
+      assertThat(shop.shown("ann")).isEqualTo(6);
+      shop.execute("INSERT INTO notes VALUES ('restored', 'ann')");
+      assertThatThrownBy(() -> shop.shown("ann")).hasMessageContaining("acceptRows");
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void everyTableIsCountedKeptOrListed(Server server) throws Exception {

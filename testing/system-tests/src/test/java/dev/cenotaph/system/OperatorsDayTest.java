@@ -96,8 +96,10 @@ class OperatorsDayTest extends ConsoleFixture {
     browser.awaitText("two-1 Delayed by the brakes");
     String batch = batchIn(browser.text());
 
-    approve(batch);
-    browser.awaitText("You asked for this yourself");
+    go("brakes/" + batch);
+    browser.awaitText("Cancel batch…");
+    assertThat(browser.text()).as("what its requester is offered").doesNotContain("Approve batch");
+    assertThat(cli("approve", batch).expect(4)).contains("another operator");
     browser.screenshot("batch");
     assertThat(erased("two-1")).isFalse();
     signIn(second);
@@ -125,8 +127,13 @@ class OperatorsDayTest extends ConsoleFixture {
     cluster.awaitComplete(id);
     cli("due", id, "2999-02-01", "--reason", "Too late").expect(4);
 
+    String timely = cluster.erase("due-2");
+    cluster.awaitComplete(timely);
+    go("erasures/" + timely);
+    browser.awaitText(", met");
     go("erasures/" + id);
-    browser.awaitText("2999-01-01, met");
+    // Its first date had passed with no answer, and a later date does not undo that.
+    browser.awaitText("Finished late");
     browser.press("Reopen subject…");
     browser.press("Reopen");
     browser.awaitText("Reopened by operator");

@@ -6,9 +6,9 @@ import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The time of day against which idempotency keys' dates are judged. It is the middle one of three
- * clocks, so no single one that is wrong decides: the node's, the authority's, and the callers', as
- * the latest date so far shows it. Thread-safe.
+ * The time of day against which idempotency keys' dates are judged. It is the later of the node's
+ * clock and the authority's. A slow one would make a forgotten key pass for new, while a fast one
+ * only has a new key refused. Thread-safe.
  */
 final class KeyClock {
   private static final long UNHEARD = Long.MIN_VALUE;
@@ -16,9 +16,8 @@ final class KeyClock {
   private final InstantSource own;
   private final Ticker ticker;
 
-  // Each is that clock's time less the ticker's.
+  /** The authority's time less the ticker's. */
   private long authorityLeadMs = UNHEARD;
-  private long callersLeadMs = UNHEARD;
 
   KeyClock(InstantSource own, Ticker ticker) {
     this.own = own;
@@ -35,19 +34,13 @@ final class KeyClock {
 
   /** How long ago a key with this date was first sent. */
   synchronized long ageMs(long dateMs) {
-    callersLeadMs = Math.max(callersLeadMs, dateMs - tickerMs());
     return nowMs() - dateMs;
   }
 
   synchronized long nowMs() {
-    if (authorityLeadMs == UNHEARD || callersLeadMs == UNHEARD) {
-      return own.millis();
-    }
-    long ticked = tickerMs();
-    return Longs.constrainToRange(
-        own.millis(),
-        ticked + Math.min(authorityLeadMs, callersLeadMs),
-        ticked + Math.max(authorityLeadMs, callersLeadMs));
+    return authorityLeadMs == UNHEARD
+        ? own.millis()
+        : Math.max(own.millis(), tickerMs() + authorityLeadMs);
   }
 
   private long tickerMs() {
