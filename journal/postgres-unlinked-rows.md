@@ -15,10 +15,7 @@ agent keeps the record on its disk.
 | Which keys? | Those from a sequence or a UUID; those of integers; all | All. An app's own ids and text ids are as common as seat numbers, and a wrong refusal names its remedy while a wrong acceptance is silent. |
 | How does a team say that keys are reused? | A new field in the rule; the key's name in `accept` | `accept`, since 0.6.0 could not read a rule with a new field. |
 | How do agents follow the record? | A numbered column in `swept_key`; a log beside it | The log. A new column needs a lock that waits for apps' transactions. |
-| Whose is a trigger's row with no link? | Refuse it; give it the firing row's owners | The owners. A refusal would break `ON DELETE SET NULL` beside any history. |
-
-Only a table with a team's update or delete trigger gets the triggers that note a firing row's owners. So a history that is written
-in the second between a new trigger and the agent's next survey is still nobody's.
+| Whose is a trigger's row with no link? | Refuse it; give it the firing row's owners | Neither. A refusal would break `ON DELETE SET NULL` beside any history, and the owners were [a guess that deleted live rows](bugs/ledgers-6-history-of-an-unlinked-row.md). |
 
 ## No new format
 

@@ -75,3 +75,4 @@ No independent reader has checked these.
 
 - `OperatorsDayTest` expected a request whose first due date had passed to count as met once the date was moved. It now expects "Finished late" (counsel-10), and checks "met" on another erasure. It also had a requester press a button that the console no longer offers, and now checks that refusal through the command.
 - `KeyClockTest` is new in this release. Its fast clocks are now expected to fail (clocks-1).
+- `clinic.sql` had gained a history trigger that shows ledgers-6. It left again with that fix, and `UnlinkedRowsTest` now has ledgers-5 and ledgers-6 as expected failures.

@@ -12,14 +12,14 @@ One transaction cleared `user_id` and deleted the user. The rows outlived her er
 
 Only a foreign key of that one column counted as leading to a parent.
 
-## Fix
+## Fix, and what is still open
 
-With no such key, the parent is the row whose primary key is the subject's id, or that a wider key leads to. The first version refused to clear the link of any subject with no such row, which an older test showed to refuse guests. It now does so only in a transaction that has written to that table.
+A foreign key of several columns now leads to a parent too. With no foreign key at all, the bug is open.
 
-## Cost
+## What failed
 
-Only what the fix says.
+The first fix also took for the parent any row whose primary key was the subject's id. An independent tester of that fix found that it deleted live rows. A customer gave up a seat in a transaction that also deleted her cart, so the seat stayed hers and went with her erasure. Another's release of a seat got `CE006`. A cart and a user look alike in the catalog, so [that guess](../alternatives/postgres-guessed-owners.patch) was taken out. The rules would have to name the parent.
 
 ## Test
 
-`UnlinkedRowsTest.aRowKeepsItsOwnerIfTheTransactionThatClearsItsSubjectDeletesThatUser`
+`UnlinkedRowsTest.aRowKeepsItsOwnerIfTheTransactionThatClearsItsSubjectDeletesThatUser`, whose case with no key is expected to fail. `aSeatThatIsGivenUpBesideTheDeletionOfACartIsNobodys` guards against the guess.

@@ -27,7 +27,6 @@ TABLES = {
     "carts": {"subject": "user_id"},
     "orders": {"via": _via("carts", "cart_id")},
     "bills": {"subject": "user_id", "keep": {"for": "5 years", "why": "tax"}},
-    "order_log": {"via": _via("carts", "cart_id")},
     "gifts": {"subject": "user_id"},
     "letters": {"subject": "user_id", "anonymize": ["sender"]},
 }

@@ -31,20 +31,12 @@ CREATE TABLE carts (id bigint PRIMARY KEY, user_id bigint NOT NULL REFERENCES us
 CREATE TABLE orders (id bigint PRIMARY KEY, cart_id bigint REFERENCES carts ON DELETE SET NULL @, ship_to text, n int DEFAULT 0);
 CREATE TABLE bills (id bigint PRIMARY KEY, user_id bigint NOT NULL REFERENCES users @, memo varchar(80), n int DEFAULT 0);
 
-CREATE TABLE order_log (id bigint PRIMARY KEY, cart_id bigint, ship_to text, n int DEFAULT 0);
 CREATE TABLE gifts (id bigint PRIMARY KEY, user_id bigint, card text, n int DEFAULT 0);
 
 -- copiers.py adds columns and triggers.
 CREATE TABLE letters (id bigint PRIMARY KEY, user_id bigint, sender text, n int DEFAULT 0) PARTITION BY HASH (id);
 CREATE TABLE letters_0 PARTITION OF letters FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 CREATE TABLE letters_1 PARTITION OF letters FOR VALUES WITH (MODULUS 2, REMAINDER 1);
-
-CREATE FUNCTION log_order() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-  INSERT INTO public.order_log (id, cart_id, ship_to) VALUES (NEW.id, NEW.cart_id, NEW.ship_to);
-  RETURN NULL;
-END $$;
-CREATE TRIGGER log_order AFTER UPDATE ON orders FOR EACH ROW WHEN (OLD.cart_id IS NOT NULL AND NEW.cart_id IS NULL)
-EXECUTE FUNCTION log_order();
 
 CREATE FUNCTION log_note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   INSERT INTO public.note_log (id, case_id, body) VALUES (OLD.id, OLD.case_id, OLD.body);

@@ -74,7 +74,7 @@ record Rows(Database database, Guards guards, Tally tally, Tables<Connection> ta
 
   /** The transaction holds the subject's guard. */
   void accept(Connection tx, Claim reopened) throws SQLException {
-    tally.take(tx, reopened);
+    tally.take(tx, reopened, 0);
     tally.callKeptRowsNew(tx, reopened);
   }
 }

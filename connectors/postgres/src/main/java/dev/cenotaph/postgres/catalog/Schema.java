@@ -47,9 +47,8 @@ public final class Schema {
    * What else a table's fence depends on.
    *
    * @param key the columns of its primary key
-   * @param timings BEFORE and AFTER, if the team has such triggers for a row's update or delete
    */
-  public record Traits(List<String> key, List<String> timings) {}
+  public record Traits(List<String> key) {}
 
   /** Each comes after those that it has its owners through. */
   public final List<PersonalTable> tables = new ArrayList<>();
@@ -94,7 +93,7 @@ public final class Schema {
             TRAITS,
             row ->
                 Map.entry(
-                    row.getLong(1), new Traits(Sql.texts(row, "key"), Sql.texts(row, "timings"))),
+                    row.getLong(1), new Traits(Sql.texts(row, "key"))),
             oids)
         .forEach(entry -> traits.put(entry.getKey(), entry.getValue()));
     byListedName.values().forEach(table -> link(table, new HashSet<>()));

@@ -131,10 +131,9 @@ final class ClearedLinks {
             .toList();
   }
 
-  /** Whether the id is its table's primary key, or a key of several columns leads to it. */
+  /** Whether a key of several columns leads to the id. Without a key, any parent would be a guess. */
   private static boolean isAParent(Schema schema, Link link, Link.Subject id) {
-    return schema.traits(id.table()).key().equals(List.of(id.name()))
-        || schema.keysTo(id.table()).stream()
+    return schema.keysTo(id.table()).stream()
             .anyMatch(
                 key ->
                     key.child() == link.table()

@@ -262,7 +262,7 @@ public final class FenceScript {
     triggers.putAll(Upkeep.triggers(schema, table));
     schema.linksTo(table).forEach(link -> triggers.putAll(Followers.targetTriggers(schema, link)));
     triggers.putAll(Upkeep.deleteTrigger(table));
-    triggers.putAll(UnlinkedRows.triggers(schema, table));
+    triggers.putAll(UnlinkedRows.triggers(table));
     return Template.of(statement)
         .with("id", table.id)
         .with("name", Quote.text(table.name))

@@ -52,7 +52,6 @@ final class WriteJudge {
                 "is_unlinked",
                 table.changesHands() ? UnlinkedRows.isUnlinked(table.owningLinks()) : "false")
             .with("owners_of_t", Quote.text(Owners.of(table, "t")))
-            .with("adopt", UnlinkedRows.adopt(table))
             .with("insert_steps", Quote.join(table.links, "    ", this::insertStep))
             .with("update_steps", Quote.join(table.links, "  ", this::updateStep))
             .with("may_be_a_copy", mayBeACopy())

@@ -179,7 +179,3 @@ BEGIN
       INTO owner USING fields;
   END IF;
 END $$;
-
--- The owners that table/unlinked.sql has noted for one link, or for all if the name is null. It is null if there are none.
-CREATE OR REPLACE FUNCTION cenotaph_private.noted_owners(note jsonb, link text) RETURNS text[] IMMUTABLE
-RETURN (SELECT array_agg(DISTINCT owner) FROM jsonb_each(note), jsonb_array_elements_text(value) owner WHERE (key = link) IS NOT FALSE);

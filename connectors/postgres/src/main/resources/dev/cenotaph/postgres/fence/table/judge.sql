@@ -22,7 +22,6 @@ BEGIN
       END IF;
       RETURN NEW;
     END IF;
-    ${adopt}
   END IF;
 
   -- The short way, for rows whose owners were never erased.

@@ -12,12 +12,3 @@ BEGIN
   END IF;
   RETURN NULL;
 END ${quote};
-
--- While the team's triggers run for a row, notes those of its owners that only a stamp names, by their links.
-CREATE OR REPLACE FUNCTION ${note_firing}() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
-BEGIN
-  PERFORM set_config('cenotaph.firing_' || pg_trigger_depth(), CASE WHEN TG_ARGV[0] = 'begin' AND NOT cenotaph.sweeping()
-    THEN nullif(jsonb_strip_nulls(jsonb_build_object(${unnamed})), '{}')::text END, true);
-  RETURN CASE TG_OP WHEN 'UPDATE' THEN NEW ELSE OLD END;
-END ${quote};
