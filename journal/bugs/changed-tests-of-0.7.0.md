@@ -76,3 +76,4 @@ No independent reader has checked these.
 - `OperatorsDayTest` expected a request whose first due date had passed to count as met once the date was moved. It now expects "Finished late" (counsel-10), and checks "met" on another erasure. It also had a requester press a button that the console no longer offers, and now checks that refusal through the command.
 - `KeyClockTest` is new in this release. Its fast clocks are now expected to fail (clocks-1).
 - `clinic.sql` had gained a history trigger that shows ledgers-6. It left again with that fix, and `UnlinkedRowsTest` now has ledgers-5 and ledgers-6 as expected failures.
+- The mutant `lease-ignores-drift` is now caught by a unit test. It was always the simulation's rarest, and after the seeds took new paths, about a quarter of an hour's search had not met it. The simulation itself is unchanged, but nothing now shows that it can find this flaw.

@@ -121,10 +121,13 @@ class Account:
         }
         log_starts = self._log_starts(moved)
         known = self._sought | self._before
-        guessed = self._last_places([one for one in moved if one not in known])
+        # The app may have gone back since the last poll, so only its commit says what is done.
+        unknown = [TopicPartition(*one) for one in moved if one not in known]
+        if unknown:
+            known |= _by_partition(self.consumer.committed(unknown, _PATIENCE_S))
         starts = {}
         for partition, now in moved.items():
-            start = known.get(partition) or TopicPartition(*partition, guessed[partition].next)
+            start = known.get(partition) or TopicPartition(*partition, 0)
             in_range = log_starts[partition] <= start.offset < now
             starts[partition] = (
                 start if in_range else TopicPartition(*partition, log_starts[partition])

@@ -54,6 +54,17 @@ class LeasesTest extends AuthorityFixture {
   }
 
   @Test
+  void aSilentHolderIsWaitedOutEvenIfItsClockRunsSlow() {
+    barrier(2, 0);
+    CompletableFuture<?> call = request("a");
+    loop.pass(Duration.ofMillis(LEASE_MS * 108 / 100));
+    assertThat(call).isNotDone();
+
+    loop.pass(Duration.ofMillis(400));
+    assertThat(call).isCompleted();
+  }
+
+  @Test
   void aHolderThatIsLongDeadDelaysNothing() {
     loop.pass(Duration.ofSeconds(3));
 
