@@ -54,7 +54,13 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
       if (!claim.equals(later.claim)) {
         throw new UnavailableException(LOST);
       }
-      return new Hold(claim, later.shared, alone || later.alone, later.trust, later.tallied, Math.max(unseen, later.unseen));
+      return new Hold(
+          claim,
+          later.shared,
+          alone || later.alone,
+          later.trust,
+          later.tallied,
+          Math.max(unseen, later.unseen));
     }
   }
 
@@ -128,7 +134,8 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
       if (reopened) {
         rows.tally().drop(tx, claim);
       }
-      holds.add(new Hold(claim, shared, alone.contains(claim), trusted ? trust : null, tallied, unseen));
+      holds.add(
+          new Hold(claim, shared, alone.contains(claim), trusted ? trust : null, tallied, unseen));
     }
     return holds;
   }

@@ -89,12 +89,7 @@ public final class Schema {
                     Sql.texts(row, "operators"),
                     row.getBoolean("enforced")),
             oids);
-    sql.list(
-            TRAITS,
-            row ->
-                Map.entry(
-                    row.getLong(1), new Traits(Sql.texts(row, "key"))),
-            oids)
+    sql.list(TRAITS, row -> Map.entry(row.getLong(1), new Traits(Sql.texts(row, "key"))), oids)
         .forEach(entry -> traits.put(entry.getKey(), entry.getValue()));
     byListedName.values().forEach(table -> link(table, new HashSet<>()));
   }

@@ -131,14 +131,16 @@ final class ClearedLinks {
             .toList();
   }
 
-  /** Whether a key of several columns leads to the id. Without a key, any parent would be a guess. */
+  /**
+   * Whether a key of several columns leads to the id. Without a key, any parent would be a guess.
+   */
   private static boolean isAParent(Schema schema, Link link, Link.Subject id) {
     return schema.keysTo(id.table()).stream()
-            .anyMatch(
-                key ->
-                    key.child() == link.table()
-                        && key.childColumns().contains(link.name())
-                        && key.parentColumns().contains(id.name()));
+        .anyMatch(
+            key ->
+                key.child() == link.table()
+                    && key.childColumns().contains(link.name())
+                    && key.parentColumns().contains(id.name()));
   }
 
   private static String function(Link link) {

@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.fence;
 
-import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;

@@ -1,7 +1,6 @@
 package dev.cenotaph.store.writable;
 
 import com.google.common.base.Ticker;
-import com.google.common.primitives.Longs;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 
