@@ -6,4 +6,6 @@ Found by an independent tester of recent fixes. [The fix for wires-2](wires-2-un
 
 **Cost.** A pass for each batch of reopenings, in turns of 100 ms for which new fences wait. It also takes what a plain client writes for that subject meanwhile. It reports no lapse.
 
-**Test.** `FenceTest.aKeyThatAnotherClientWroteUnderTheTombstoneGoesAtTheReopening`.
+That pass now [keeps what it finds, and asks](hunches-20-reopened-subjects-redis-key-is-deleted.md).
+
+**Test.** `OtherClientsTest.aKeyThatIsThereWhenTheReopeningArrivesIsKeptUntilItIsCalledNew`.

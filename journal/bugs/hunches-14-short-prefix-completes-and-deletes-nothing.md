@@ -13,7 +13,7 @@
 | Any unsampled folder needs `prefix_is_right` | Every bucket would stop at its 41st subject, even one that only hubs have written. |
 | Settle the prefix once, at `store add` | An empty bucket proves nothing, and a hub's file can change. |
 | One whole walk in each hub | Every restart would hold a large bucket's erasures up again. |
-| **A whole walk, and a marker in the bucket after a long one** | Chosen. A hub that finds `.cenotaph-flat` does not wait for its own walk. |
+| **A whole walk, and a marker in the bucket after a long one** | Chosen. A hub that finds `.cenotaph-flat` does not wait for its own walk. A walk that meets a folder of folders deletes the marker, and stops trusting it at once. |
 
 **Test.** `BucketPrefixTest.manyFoldersOfFilesNeedNoWordUnlessOneHoldsFolders` now has folders whose names give no hint. `BusyBucketTest` covers a walk of several steps, and a restart.
 

@@ -11,9 +11,9 @@ A snapshot that has the erased keys also has the mark, or lacks the tombstone, s
 
 **Cost.** Two more round trips for each sweep.
 
-**Outside the fault model.** Such keys are deleted once if Redis joins or loses its fences, or if they are written before [the sweep that follows a reopening](doors-1-stale-key-outlives-a-reopening.md) ends.
+**Its limit.** Such keys were deleted once if Redis joined or lost its fences, or if they were written before [the sweep that follows a reopening](doors-1-stale-key-outlives-a-reopening.md) ended. They are now [kept until an operator answers](hunches-20-reopened-subjects-redis-key-is-deleted.md).
 
-**Why the rest cannot be fixed.** A plain `SET` leaves no date or generation. Take a key that is written just before a reopening, and one just after, while the agent is away. Redis holds the same bytes in both runs, and the first must go. The same holds for a server that joins with an erased key or with a new one. Keeping the key until someone is asked would show erased data to the client that reads it. A cache can fill a lost key again, so it goes.
+**Why the rest was left.** A plain `SET` leaves no date or generation. Take a key that is written just before a reopening, and one just after, while the agent is away. Redis holds the same bytes in both runs, and the first must go. The same holds for a server that joins with an erased key or with a new one. Keeping the key until someone is asked would show erased data to the client that reads it. A cache can fill a lost key again, so it goes.
 
 **What failed.** Always counting such keys as current would have kept restored ones for good.
 
@@ -24,4 +24,4 @@ A snapshot that has the erased keys also has the mark, or lacks the tombstone, s
 - The fences may be lost again, so every sweep and count would need a further pass for such keys.
 - The agent's user of 0.4.0 may not run `RENAME`.
 
-**Tests.** `FenceTest.aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne`, and the two after it. `anotherClientsKeyIsTakenForOldOnceTheFencesAreLost` asserts the limit.
+**Tests.** `OtherClientsTest.aKeyFromAfterAReopeningIsNotTakenForAnErasedOne`.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,10 +35,11 @@ final class FileRewrite implements Purger {
 
   private final Server server;
   private final @Nullable Boolean snapshot;
+  private final @Nullable Boolean appendOnly;
 
-  /** {@code snapshot} is as in {@link RedisConfig}. */
-  FileRewrite(Server server, @Nullable Boolean snapshot) {
-    this.snapshot = snapshot;
+  FileRewrite(Server server, RedisConfig config) {
+    snapshot = config.snapshot();
+    appendOnly = config.appendOnly();
     this.server = server;
   }
 
@@ -45,7 +47,7 @@ final class FileRewrite implements Purger {
   public void purge(Positions swept, Tombstones tombstones, Throttle throttle) throws IOException {
     Properties state = awaitIdle(throttle);
     boolean hasSnapshot = hasSnapshot(state);
-    if (isSet(state, "aof_enabled")) {
+    if (hasLog()) {
       rewrite(Protocol.Command.BGREWRITEAOF, "aof_last_bgrewrite_status", throttle);
     }
     if (hasSnapshot) {
@@ -57,6 +59,16 @@ final class FileRewrite implements Purger {
   @Override
   public Positions purged() throws IOException {
     return server.positions(MARK);
+  }
+
+  private boolean hasLog() throws IOException {
+    return new LogHistory(server)
+        .hasLogged()
+        .or(() -> Optional.ofNullable(appendOnly))
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "The server's settings were changed before an agent saw it, so it cannot be told whether it has an append-only file. Set \"append_only\" to true or false in the store's file, and restart the agent"));
   }
 
   /** No command says whether the file exists, so this goes by what the server has done. */

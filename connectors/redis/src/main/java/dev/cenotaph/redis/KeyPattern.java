@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,6 +59,22 @@ public final class KeyPattern {
         : null;
   }
 
+  /** The other subjects whose key this would be, had a client written their ids with no encoding. */
+  List<String> unencodedSubjectsOf(String name) {
+    List<String> subjects = new ArrayList<>();
+    int end = name.startsWith(prefix) ? name.indexOf(separator, prefix.length()) : -1;
+    for (; end >= 0; end = name.indexOf(separator, end + 1)) {
+      subjects.add(name.substring(prefix.length(), end));
+    }
+    subjects.remove(subjectOf(name));
+    return subjects;
+  }
+
+  /** Whether the subject's keys spell its id in another way. */
+  boolean encodes(String subject) {
+    return subject.contains("%") || subject.contains(stop);
+  }
+
   /**
    * What an export calls a subject's key. Another client may have written a name that is not UTF-8,
    * or that spells the subject in another way. Such a name is given whole, with C's escapes.
@@ -94,13 +112,13 @@ public final class KeyPattern {
   }
 
   /**
-   * Matches all of a subject's keys. It matches some others too if the subject has a percent sign,
-   * which another client may have left as it is.
+   * Matches all of a subject's keys. It matches some others too if its id is encoded, since another
+   * client may have left that as it is.
    */
   String covering(String subject) {
     String all = name(subject, "");
     return beginningWith(
-        subject.contains("%") ? all.substring(0, all.indexOf('%', prefix.length())) : all);
+        encodes(subject) ? all.substring(0, all.indexOf('%', prefix.length())) : all);
   }
 
   private static String beginningWith(String literal) {

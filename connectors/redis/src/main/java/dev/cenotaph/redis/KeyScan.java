@@ -10,9 +10,14 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.protocol.Generations;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -22,8 +27,11 @@ import java.util.function.Predicate;
 final class KeyScan implements Verifier, RowScan {
   private final Server server;
   private final KeyPattern pattern;
+  private final DoubtfulKeys doubts;
+  private final AtomicBoolean passWanted = new AtomicBoolean();
 
-  KeyScan(Server server, KeyPattern pattern) {
+  KeyScan(Server server, KeyPattern pattern, DoubtfulKeys doubts) {
+    this.doubts = doubts;
     this.server = server;
     this.pattern = pattern;
   }
@@ -34,18 +42,33 @@ final class KeyScan implements Verifier, RowScan {
     for (int i = 0; i < targets.size(); i++) {
       wanted.put(targets.get(i).subject(), i);
     }
+    doubts.requireNoneKnown(wanted.keySet());
+    Set<String> spelledInTwoWays = doubts.spelledInTwoWays(wanted.keySet());
+    Map<String, String> doubted = new HashMap<>();
     long[] counts = new long[targets.size()];
     String cursor = Server.START;
     do {
       Server.Page page = server.scan(cursor, pattern.everyone(), Server.STEP_KEYS);
-      for (Row row : rows(page, wanted::containsKey)) {
+      doubted.putAll(doubts.unencoded(page.names(), spelledInTwoWays));
+      for (Row row : rows(page, wanted::containsKey, doubted)) {
         for (int index : wanted.get(row.subject())) {
           counts[index] += row.generation() <= targets.get(index).throughGeneration() ? 1 : 0;
         }
       }
       cursor = page.next();
     } while (!cursor.equals(Server.START));
+    doubts.requireNone(doubted);
     return counts;
+  }
+
+  /** Has the patrol run soon, so that an erasure with keys in doubt becomes partial. */
+  void askForPass() {
+    passWanted.set(true);
+  }
+
+  @Override
+  public boolean wantsPass(boolean scheduled) {
+    return passWanted.getAndSet(false) || scheduled;
   }
 
   /** The server hashes keys differently after a restart, so an older cursor starts over. */
@@ -55,7 +78,7 @@ final class KeyScan implements Verifier, RowScan {
     String runId = server.claim().runId();
     String from = cursor.startsWith(runId) ? cursor.substring(runId.length() + 1) : Server.START;
     Server.Page page = server.scan(from, pattern.everyone(), limit);
-    List<Row> rows = rows(page, subject -> true);
+    List<Row> rows = rows(page, subject -> true, new HashMap<>());
     if (page.last()) {
       return Stretch.last(rows);
     }
@@ -69,7 +92,7 @@ final class KeyScan implements Verifier, RowScan {
   public long remove(List<Row> rows) throws IOException {
     long removed = 0;
     for (List<Row> part : Lists.partition(rows, Server.STEP_KEYS)) {
-      removed += Sweeper.remove(server, part.stream().map(KeyScan::doomed).toList()).size();
+      removed += Sweeper.remove(server, part.stream().map(KeyScan::doomed).toList()).gone().size();
     }
     return removed;
   }
@@ -79,7 +102,8 @@ final class KeyScan implements Verifier, RowScan {
         row.locator().toString(ISO_8859_1), new Target(row.subject(), row.generation()));
   }
 
-  private List<Row> rows(Server.Page page, Predicate<String> wanted) throws IOException {
+  /** A key in doubt is given as one of the first generation, and is put in {@code doubted} too. */
+  private List<Row> rows(Server.Page page, Predicate<String> wanted, Map<String, String> doubted) throws IOException {
     List<String> names = new ArrayList<>();
     List<String> subjects = new ArrayList<>();
     for (String name : page.names()) {
@@ -92,6 +116,10 @@ final class KeyScan implements Verifier, RowScan {
     long[] generations = server.generations(names, subjects);
     List<Row> rows = new ArrayList<>();
     for (int i = 0; i < generations.length; i++) {
+      if (generations[i] == Server.IN_DOUBT) {
+        doubted.put(subjects.get(i), names.get(i));
+        generations[i] = Generations.FIRST;
+      }
       if (generations[i] > 0) {
         ByteString locator = ByteString.copyFrom(names.get(i), ISO_8859_1);
         rows.add(new Row(subjects.get(i), generations[i], locator));

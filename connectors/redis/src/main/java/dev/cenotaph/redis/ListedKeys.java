@@ -54,6 +54,7 @@ final class ListedKeys {
     /** Looks at about that many keys, and returns the subject's that were not listed before. */
     List<String> next(int keys) throws IOException {
       Server.Page page = server.scan(at, pattern.covering(subject), keys);
+      doubts.requireNone(doubts.unencoded(page.names(), doubts.spelledInTwoWays(List.of(subject))));
       List<String> fresh = new ArrayList<>();
       List<Long> hashes = new ArrayList<>();
       for (String name : page.names()) {
@@ -106,10 +107,12 @@ final class ListedKeys {
 
   private final Server server;
   private final KeyPattern pattern;
+  private final DoubtfulKeys doubts;
   private final Cache<Place, Memory> before =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(CURSORS).build();
 
-  ListedKeys(Server server, KeyPattern pattern) {
+  ListedKeys(Server server, KeyPattern pattern, DoubtfulKeys doubts) {
+    this.doubts = doubts;
     this.server = server;
     this.pattern = pattern;
   }

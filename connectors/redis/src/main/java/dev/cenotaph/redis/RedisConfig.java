@@ -25,9 +25,11 @@ import redis.clients.jedis.util.JedisURIHelper;
  * @param pattern a {@link KeyPattern}
  * @param snapshot whether the server keeps a snapshot file, or null to go by what it has done
  * @param caFile holds the only certificate authorities to trust, or is null for the JVM's own
+ * @param appendOnly whether the server began this run with an append-only file, if no agent saw that
+ * @param idsAreEncoded whether every client percent-encodes ids as the library does
  */
 public record RedisConfig(
-    String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile) {
+    String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile, @Nullable Boolean appendOnly, @Nullable Boolean idsAreEncoded) {
   /** What the driver takes. It would fail only on connecting, and could quote the password. */
   private static final Pattern URL =
       Pattern.compile(
@@ -45,6 +47,10 @@ public record RedisConfig(
     checkArgument(pattern != null, "pattern is missing");
     pattern = new KeyPattern(pattern).toString();
     checkArgument(caFile == null || url.startsWith("rediss:"), "ca_file needs a rediss:// url");
+  }
+
+  public RedisConfig(String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile) {
+    this(url, pattern, snapshot, caFile, null, null);
   }
 
   public RedisConfig(String url, String pattern, @Nullable Boolean snapshot) {

@@ -28,15 +28,16 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   private volatile String unmarkedThrough = "";
   private volatile boolean loaded;
 
-  RedisEngine(Server server, KeyPattern pattern) {
+  RedisEngine(Server server, KeyPattern pattern, Runnable onDoubt) {
     this.server = server;
     sweeper = new Sweeper(server, pattern);
-    reopenings = new ReopeningSweep(server, pattern);
+    reopenings = new ReopeningSweep(server, pattern, onDoubt);
   }
 
   @Override
   public void shutOutEarlierWriters() throws IOException {
     server.takeOver();
+    new LogHistory(server).note();
     progress = server.positions("progress");
     List<String> found = server.step("read", UNMARKED_THROUGH, "loaded");
     unmarkedThrough = found.get(0);

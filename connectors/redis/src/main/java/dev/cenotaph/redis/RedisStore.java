@@ -40,9 +40,10 @@ public final class RedisStore implements SharedStore, BarrierRequests {
     this.config = config;
     this.server = server;
     pattern = config.keys();
-    engine = new RedisEngine(server, pattern);
-    scan = new KeyScan(server, pattern);
-    listedKeys = new ListedKeys(server, pattern);
+    DoubtfulKeys doubts = new DoubtfulKeys(server, config);
+    scan = new KeyScan(server, pattern, doubts);
+    engine = new RedisEngine(server, pattern, scan::askForPass);
+    listedKeys = new ListedKeys(server, pattern, doubts);
   }
 
   /** Starts a node's agent for the database. */
@@ -79,7 +80,7 @@ public final class RedisStore implements SharedStore, BarrierRequests {
 
   @Override
   public Custody custody() {
-    return new Custody(scan, new FileRewrite(server, config.snapshot()), new NotedBackups(server));
+    return new Custody(scan, new FileRewrite(server, config), new NotedBackups(server));
   }
 
   @Override
@@ -155,6 +156,9 @@ public final class RedisStore implements SharedStore, BarrierRequests {
   /** A value of more than {@code room} bytes stays on the server, and the row has only its size. */
   private Optional<Row> row(String subject, String name, long room) throws IOException {
     List<String> found = server.step("value", List.of(name), List.of(Long.toString(room), subject));
+    if (!found.isEmpty() && Long.parseLong(found.get(0)) == Server.IN_DOUBT) {
+      throw new IOException(DoubtfulKeys.UNDATED);
+    }
     return found.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -6,23 +6,28 @@ import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Removes what other clients wrote while a subject was erased, before such keys count as the
- * reopened subject's. The subjects wait in the data, so a restore or a new agent repeats it. One
- * thread at a time.
+ * Looks for what other clients may have written while a subject was erased. If there is none, their
+ * later keys count as the reopened subject's. If there is, all of them stay in doubt. The subjects
+ * wait in the data, so a restore or a new agent repeats it. One thread at a time.
  */
 final class ReopeningSweep {
   private static final long TURN_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Server server;
   private final KeyPattern pattern;
+  private final Runnable onDoubt;
+  private final Set<String> inDoubt = new HashSet<>();
   private List<String> subjects = List.of();
   private List<String> marks = List.of();
   private String cursor = Server.START;
 
-  ReopeningSweep(Server server, KeyPattern pattern) {
+  ReopeningSweep(Server server, KeyPattern pattern, Runnable onDoubt) {
+    this.onDoubt = onDoubt;
     this.server = server;
     this.pattern = pattern;
   }
@@ -30,6 +35,7 @@ final class ReopeningSweep {
   /** Takes one short turn, since fences and the lease wait for it. */
   void advance() throws IOException {
     if (cursor.equals(Server.START)) {
+      inDoubt.clear();
       subjects =
           Splitter.on(' ')
               .omitEmptyStrings()
@@ -46,7 +52,10 @@ final class ReopeningSweep {
       sweepPage();
     } while (!cursor.equals(Server.START) && System.nanoTime() - began < TURN_NANOS);
     if (cursor.equals(Server.START)) {
-      Sweeper.unmark(server, subjects, marks, subject -> true);
+      Sweeper.unmark(server, subjects, marks, subject -> !inDoubt.contains(subject));
+      if (!inDoubt.isEmpty()) {
+        onDoubt.run();
+      }
       server.step("reopened_swept", String.join(" ", subjects) + " ");
     }
   }
@@ -61,7 +70,7 @@ final class ReopeningSweep {
         found.add(new Sweeper.Doomed(name, new Target(subject, 1)));
       }
     }
-    Sweeper.remove(server, found);
+    inDoubt.addAll(Sweeper.remove(server, found).inDoubt());
     cursor = page.next();
   }
 }

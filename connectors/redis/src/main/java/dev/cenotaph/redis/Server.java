@@ -27,6 +27,9 @@ final class Server implements Closeable {
   /** Keys that one step looks at. It keeps each step to a few milliseconds. */
   static final int STEP_KEYS = 500;
 
+  /** In place of a generation, for a key that is neither removed nor exported. */
+  static final long IN_DOUBT = -1;
+
   record Page(List<String> names, String next) {
     boolean last() {
       return next.equals(START);
@@ -134,7 +137,7 @@ final class Server implements Closeable {
     return new Page(answer.subList(1, answer.size()), answer.get(0));
   }
 
-  /** Each key's generation, or 0 if it has gone. */
+  /** Each key's generation, or 0 if it has gone, or {@link #IN_DOUBT}. */
   long[] generations(List<String> names, List<String> subjects) throws IOException {
     return names.isEmpty()
         ? new long[0]

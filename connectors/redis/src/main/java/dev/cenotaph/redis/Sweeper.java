@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -17,6 +19,9 @@ import java.util.stream.IntStream;
 final class Sweeper {
   /** A key to remove, if its generation is within its target. */
   record Doomed(String name, Target target) {}
+
+  /** The keys that went, and the subjects that have one which stays because it is in doubt. */
+  record Removal(List<Doomed> gone, Set<String> inDoubt) {}
 
   /** With a subject, the field that says that its fence has had no whole sweep in this data. */
   static final String UNSWEPT = "u:";
@@ -43,6 +48,7 @@ final class Sweeper {
     String glob = wanted.size() == 1 ? pattern.covering(first) : pattern.everyone();
     List<String> subjects = List.copyOf(wanted.keySet());
     List<String> marks = server.step("read", List.of(), Lists.transform(subjects, UNSWEPT::concat));
+    Set<String> inDoubt = new HashSet<>();
     int steps = 0;
     long[] removed = new long[targets.size()];
     // Only a pass from the start can show that nothing is left.
@@ -58,7 +64,9 @@ final class Sweeper {
       for (List<Doomed> part : Lists.partition(found, limit)) {
         List<Doomed> due =
             part.stream().filter(row -> wanted.containsKey(row.target().subject())).toList();
-        for (Doomed gone : remove(server, due)) {
+        Removal removal = remove(server, due);
+        inDoubt.addAll(removal.inDoubt());
+        for (Doomed gone : removal.gone()) {
           removed[requireNonNull(wanted.get(gone.target().subject()))]++;
         }
         wanted.values().removeIf(index -> removed[index] >= limit);
@@ -66,7 +74,7 @@ final class Sweeper {
       cursor = page.next();
       ends -= page.last() ? 1 : 0;
     }
-    unmark(server, subjects, marks, wanted::containsKey);
+    unmark(server, subjects, marks, one -> wanted.containsKey(one) && !inDoubt.contains(one));
     return removed;
   }
 
@@ -83,20 +91,26 @@ final class Sweeper {
     server.step("unmark", List.of(), swept);
   }
 
-  /** Returns those that it removed. UNLINK frees a large value off the server's main thread. */
-  static List<Doomed> remove(Server server, List<Doomed> rows) throws IOException {
+  /** UNLINK frees a large value off the server's main thread. */
+  static Removal remove(Server server, List<Doomed> rows) throws IOException {
     if (rows.isEmpty()) {
-      return rows;
+      return new Removal(rows, Set.of());
     }
     List<String> bounds = new ArrayList<>();
     for (Doomed row : rows) {
       bounds.add(row.target().subject());
       bounds.add(Long.toString(row.target().throughGeneration()));
     }
-    List<String> gone = server.step("remove", rows.stream().map(Doomed::name).toList(), bounds);
-    return IntStream.range(0, rows.size())
-        .filter(i -> gone.get(i).equals("1"))
-        .mapToObj(rows::get)
-        .toList();
+    List<String> fates = server.step("remove", rows.stream().map(Doomed::name).toList(), bounds);
+    Removal removal = new Removal(new ArrayList<>(), new HashSet<>());
+    for (int i = 0; i < rows.size(); i++) {
+      long fate = Long.parseLong(fates.get(i));
+      if (fate == Server.IN_DOUBT) {
+        removal.inDoubt().add(rows.get(i).target().subject());
+      } else if (fate > 0) {
+        removal.gone().add(rows.get(i));
+      }
+    }
+    return removal;
   }
 }

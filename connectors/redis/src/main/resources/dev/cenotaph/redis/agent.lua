@@ -1,10 +1,11 @@
--- The agent's steps. Apart from the three that come before a claim, each runs only for the
+-- The agent's steps. Apart from those that need no claim, each runs only for the
 -- incarnation that last claimed this run of the server, and only on data no older than that
 -- incarnation has seen, however late it arrives.
 local verb, owner, least_serial = unpack(ARGV, 1, 3)
 local args = {unpack(ARGV, 4)}
 local steps = {}
 local RECEIPT_MS = 60000
+local IN_DOUBT = '-1'
 
 local function changed()
   seal(FENCES_SEAL, redis.call('HINCRBY', FENCES, 'serial', 1))
@@ -19,17 +20,27 @@ local function swept(subject)
 end
 
 -- What the library did not write belongs to the erasure that stands. It is a reopened subject's own
--- if the earlier keys have been swept.
+-- if the earlier keys have been swept, or an operator has said so in the field 'n:SUBJECT'. Otherwise
+-- it is in doubt, as is such a key for which the caller can name no subject.
 local function generation_of(key, subject)
   local stamped = stamp(key)
-  if stamped then
-    return stamped
+  if stamped or subject == '' then
+    return stamped or IN_DOUBT
   end
   local current = fence(subject)
-  if current and current % 2 == 0 then
+  if not current then
+    return '1'
+  elseif current % 2 == 0 then
     return digits(current - 1)
   end
-  return current and swept(subject) and current or '1'
+  local dated = swept(subject) or redis.call('HGET', FENCES, 'n:' .. subject) == current
+  return dated and current or IN_DOUBT
+end
+
+-- Whether a key holds nothing but what the library stores.
+local function is_only_an_entry(key)
+  local fields = stamp(key) and redis.call('HGETALL', key) or {}
+  return #fields == 4 and (fields[1] == VALUE or fields[3] == VALUE)
 end
 
 local function was_replica()
@@ -214,7 +225,7 @@ end
 function steps.value()
   local key, room = KEYS[OWN_KEYS + 1], tonumber(args[1])
   local kind, generation = redis.call('TYPE', key).ok, generation_of(key, args[2])
-  if stamp(key) then
+  if is_only_an_entry(key) then
     local size = redis.call('HSTRLEN', key, VALUE)
     return {generation, digits(size), size <= room and redis.call('HGET', key, VALUE)}
   elseif kind == 'string' then
@@ -227,17 +238,41 @@ function steps.value()
 end
 
 -- For each key, its subject and the highest generation to remove. A reopened subject's live rows
--- are spared whatever the caller believed.
+-- are spared whatever the caller believed, and so are the keys in doubt.
 function steps.remove()
   local removed = {}
   for i = 1, #KEYS - OWN_KEYS do
     local key, current = KEYS[i + OWN_KEYS], tonumber(fence(args[2 * i - 1]) or 0)
     local generation = tonumber(generation_of(key, args[2 * i - 1]))
     local dead = generation <= tonumber(args[2 * i]) and (current % 2 == 0 or generation < current)
-    removed[i] = digits(dead and redis.call('UNLINK', key) or 0)
+    removed[i] = generation == tonumber(IN_DOUBT) and redis.call('EXISTS', key) == 1 and IN_DOUBT
+      or digits(dead and redis.call('UNLINK', key) or 0)
   end
   changed()
   return removed
+end
+
+local function reopened_generation(pattern, subject)
+  check_setup(redis.call('HGET', FENCES, 'version'), redis.call('HGET', FENCES, 'pattern'), pattern)
+  local current = fence(subject)
+  if not current or current % 2 == 0 then
+    fail('this database has no reopening of that subject; check the id, and that the agent is serving')
+  end
+  return current
+end
+
+-- An operator's steps. Neither seals the data, which may have been put back.
+function steps.remove_old()
+  reopened_generation(args[1], args[2])
+  for i = OWN_KEYS + 1, #KEYS do
+    if generation_of(KEYS[i], args[2]) == IN_DOUBT then
+      redis.call('UNLINK', KEYS[i])
+    end
+  end
+end
+
+function steps.call_new()
+  redis.call('HSET', FENCES, 'n:' .. args[2], reopened_generation(args[1], args[2]))
 end
 
 -- A 'forget' that failed half way has deleted an event without counting it.
@@ -278,7 +313,8 @@ end
 if verb ~= 'revoke' then
   refuse_sentinel()
 end
-if verb ~= 'inspect' and verb ~= 'last_beat' and verb ~= 'claim' then
+local needs_no_claim = {inspect = 1, last_beat = 1, claim = 1, remove_old = 1, call_new = 1}
+if not needs_no_claim[verb] then
   local stored_owner, run, serial = unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'serial'))
   if not stored_owner then
     fail('the fences have been evicted, flushed or lost')

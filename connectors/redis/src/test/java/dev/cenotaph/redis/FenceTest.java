@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Row;
@@ -25,80 +24,6 @@ import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisClient;
 
 class FenceTest extends CacheFixture {
-  @Test
-  void aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne() throws Exception {
-    fence("ann", 2);
-    sweep("ann");
-    fence("ann", 3);
-    pool.set("user:ann:cart", "new");
-
-    store.engine().sweep(List.of(new Target("ann", 1)), 100);
-
-    assertThat(pool.get("user:ann:cart")).isEqualTo("new");
-    assertThat(store.get("ann", "cart").orElseThrow().getGeneration()).isEqualTo(3);
-    assertThat(store.verifier().count(List.of(new Target("ann", 1)))).containsExactly(0);
-    fence("ann", 4);
-    assertThat(store.verifier().count(List.of(new Target("ann", 1)))).containsExactly(0);
-    assertThat(sweep("ann")).isEqualTo(1);
-  }
-
-  @Test
-  void aKeyThatAnotherClientWroteUnderTheTombstoneGoesAtTheReopening() throws Exception {
-    fence("ann", 2);
-    sweep("ann");
-    pool.set("user:ann:card", "erased");
-
-    fence("ann", 3);
-
-    assertThat(pool.get("user:ann:card")).isNull();
-    assertThat(pool.hget(Script.FENCES, "reopened")).isEmpty();
-  }
-
-  /** As after a restore from before the erasure, which brings both fences before any sweep. */
-  @Test
-  void anotherClientsKeysAreOldUntilAWholeSweepHasBeenThroughTheData() throws Exception {
-    List<Target> old = List.of(new Target("ann", 1));
-    pool.set("user:ann:cart", "old");
-    pool.set("user:ann:name", "old");
-    fence("ann", 2);
-    fence("ann", 3);
-
-    assertThat(store.engine().sweep(old, 1)).containsExactly(1);
-    assertThat(store.verifier().count(old)).containsExactly(2);
-    assertThat(store.engine().sweep(old, 100)).containsExactly(2);
-  }
-
-  @Test
-  void aTombstoneOfAnEarlierReleaseCountsAsSweptOnlyByTheProgress() throws Exception {
-    pool.set("user:ann:cart", "old");
-    fence("ann", 2);
-    fence("ann", 3);
-    pool.hdel(Script.FENCES, "u:ann", "marked_through");
-    store.engine().shutOutEarlierWriters();
-    assertThat(sweep("ann")).isEqualTo(2);
-
-    store.engine().commit(Positions.range(1, 2));
-    pool.set("user:ann:cart", "new");
-    assertThat(sweep("ann")).isZero();
-  }
-
-  /** Such a key has no generation, so only deleting it is safe. */
-  @Test
-  void anotherClientsKeyIsTakenForOldOnceTheFencesAreLost() throws Exception {
-    fence("ann", 2);
-    sweep("ann");
-    fence("ann", 3);
-    pool.set("user:ann:cart", "new");
-    pool.del(Script.FENCES);
-    store.engine().shutOutEarlierWriters();
-    fence("ann", 2);
-    fence("ann", 3);
-
-    sweep("ann");
-
-    assertThat(pool.get("user:ann:cart")).isNull();
-  }
-
   /** A plain command passes no fence, so the sweep must find what it touches. */
   @Test
   void anotherClientsKeysOfAnErasedSubjectAreFoundByEachSweep() throws Exception {

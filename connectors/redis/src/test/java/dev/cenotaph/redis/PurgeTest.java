@@ -11,6 +11,7 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.contract.Residue;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
@@ -92,7 +93,7 @@ class PurgeTest extends CacheFixture {
       try (RedisStore untold = young.takeCharge()) {
         purge(untold);
       } catch (IOException asked) {
-        assertThat(asked).hasMessageContaining("\"snapshot\"");
+        assertThat(asked).hasMessageMatching(".*\"(snapshot|append_only)\".*");
         purge(young, true);
       }
       assertThat(Residue.find(young.data(), SECRET, Residue.Decoder.NONE)).isEmpty();
@@ -131,6 +132,50 @@ class PurgeTest extends CacheFixture {
     }
   }
 
+  @Test
+  void aLogThatWasSwitchedOffIsRewrittenToo(@TempDir Path folder) throws Exception {
+    try (TestRedis logged = new TestRedis(folder, true)) {
+      logged.takeCharge().close();
+      switchOffAfterLoggingTheSecret(logged);
+
+      try (RedisStore successor = logged.takeCharge()) {
+        purge(successor);
+      }
+
+      assertThat(Residue.find(logged.data(), SECRET, Residue.Decoder.NONE)).isEmpty();
+    }
+  }
+
+  @Test
+  void aPurgeAsksIfThatMayHaveHappenedBeforeAnyAgentLooked(@TempDir Path folder) throws Exception {
+    try (TestRedis logged = new TestRedis(folder, true)) {
+      switchOffAfterLoggingTheSecret(logged);
+
+      assertThatIOException()
+          .isThrownBy(() -> purge(logged, false, null))
+          .withMessageContaining("append_only");
+      purge(logged, false, true);
+
+      assertThat(Residue.find(logged.data(), SECRET, Residue.Decoder.NONE)).isEmpty();
+    }
+  }
+
+  @Test
+  void aLaterChangeOfSettingsStartsNoLog() throws Exception {
+    server.raw(redis -> redis.configSet("maxmemory", "0"));
+
+    purge(store);
+
+    assertThat(server.data()).isEmptyDirectory();
+  }
+
+  private static void switchOffAfterLoggingTheSecret(TestRedis logged) throws IOException {
+    logged.raw(redis -> redis.set("user:ann:iban", SECRET));
+    logged.raw(redis -> redis.configSet("appendonly", "no"));
+    logged.raw(redis -> redis.del("user:ann:iban"));
+    assertThat(Residue.find(logged.data(), SECRET, Residue.Decoder.NONE)).isNotEmpty();
+  }
+
   private static void assertNothingPurged(TestRedis on) throws IOException {
     try (RedisStore successor = on.takeCharge()) {
       assertThat(successor.custody().purger().purged()).isEqualTo(Positions.NONE);
@@ -138,7 +183,11 @@ class PurgeTest extends CacheFixture {
   }
 
   static void purge(TestRedis on, Boolean snapshot) throws IOException {
-    RedisConfig config = new RedisConfig(on.config().url(), on.config().pattern(), snapshot);
+    purge(on, snapshot, false);
+  }
+
+  private static void purge(TestRedis on, Boolean snapshot, @Nullable Boolean appendOnly) throws IOException {
+    RedisConfig config = new RedisConfig(on.config().url(), on.config().pattern(), snapshot, null, appendOnly, null);
     try (RedisStore told = RedisStore.open(config, "cache-0", "test")) {
       told.engine().shutOutEarlierWriters();
       purge(told);

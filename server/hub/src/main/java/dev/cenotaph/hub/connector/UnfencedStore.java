@@ -37,6 +37,14 @@ public interface UnfencedStore extends ReadableStore {
    */
   record Answer(Status status, long removed, Duration retryAfter, String reference) {}
 
+  /**
+   * A count for a caller that need not know how many rows there are beyond {@code enough}. A store
+   * that counts slowly may stop there, and then gives just that number.
+   */
+  default List<Count> count(List<String> subjects, long enough) throws StoreFailure {
+    return count(subjects);
+  }
+
   /** Shows that the store can be used, and gives the kinds of identifier that it needs. */
   List<String> needs() throws StoreFailure;
 

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A bucket at the level fenced or counted. Its rows are stored versions and delete markers. */
@@ -119,8 +118,13 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   @Override
   public List<Count> count(List<String> subjects) throws StoreFailure {
-    return countEach(Lists.transform(subjects, Bucket::everything), Long.MAX_VALUE).stream()
-        .map(rows -> new Count(rows, NO_GUARD))
+    return count(subjects, Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<Count> count(List<String> subjects, long enough) throws StoreFailure {
+    return countEach(Lists.transform(subjects, Bucket::everything), enough).stream()
+        .map(rows -> new Count(Math.min(rows, enough), NO_GUARD))
         .toList();
   }
 
@@ -171,10 +175,12 @@ final class Bucket implements ObjectStore, UnfencedStore {
     try {
       return calls.createPlaceholder(key);
     } catch (StoreFailure e) {
-      if (e.mayStillRun() || name.getBytes(UTF_8).length <= SAFE_NAME_BYTES) {
+      // With versions, such a server gives no reason, but leaves the folder that it made for them.
+      if (name.getBytes(UTF_8).length <= SAFE_NAME_BYTES
+          || !(S3Calls.isTooLong(e) || calls.isFolder(key + S3Calls.VERSIONS + "/"))) {
         throw e;
       }
-      calls.ping();
+      new ObjectDeletion(calls).filesOrPrune(key);
       throw new IllegalArgumentException(
           "The server refused this name. Keep it within " + SAFE_NAME_BYTES + " bytes");
     }
@@ -224,27 +230,8 @@ final class Bucket implements ObjectStore, UnfencedStore {
   public void delete(Folder folder, String name) throws StoreFailure {
     inner.requireNoneIn(keys.of(folder));
     for (Folder one : live(folder)) {
-      delete(keys.of(one, name));
+      new ObjectDeletion(calls).delete(keys.of(one, name));
     }
-  }
-
-  /** A delete marker could land after a sweep, and would keep the object's name. */
-  private void delete(String key) throws StoreFailure {
-    List<ObjectIdentifier> listed =
-        calls.first(key, S3Calls.PAGE).stream().filter(one -> one.key().equals(key)).toList();
-    if (!listed.isEmpty()) {
-      // The oldest go first, so that none of them becomes the newest.
-      calls.delete(Lists.reverse(listed));
-    }
-    // One page may not have them all, and some servers list longer names first.
-    for (int left = S3Calls.PAGE; left > 0; left--) {
-      Optional<S3Calls.Head> newest = calls.head(key);
-      if (newest.isEmpty()) {
-        return;
-      }
-      calls.delete(List.of(newest.get().version()));
-    }
-    throw new StoreFailure("the object still has versions; ask again");
   }
 
   /** An item's key is its path below the prefix. */

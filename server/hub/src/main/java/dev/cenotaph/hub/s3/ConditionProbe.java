@@ -109,8 +109,12 @@ final class ConditionProbe {
     if (calls.createPlaceholder(key).isPresent()) {
       return "ignores If-None-Match";
     }
-    if (put(new ObjectStore.Upload(first.url(), Map.of()), () -> {}) / 100 == 2) {
+    int unsigned = put(new ObjectStore.Upload(first.url(), Map.of()), () -> {});
+    if (unsigned / 100 == 2) {
       return "accepts a signed URL without its If-Match";
+    }
+    if (unsigned / 100 != 4 || unsigned == 408 || unsigned == 429) {
+      throw provesNothing(unsigned);
     }
     if (!fill(first, () -> {})) {
       return "refuses an upload whose If-Match is right";
@@ -172,9 +176,13 @@ final class ConditionProbe {
       throws StoreFailure {
     int status = put(upload, beforeLastByte);
     if (status != 200 && !REFUSALS.contains(status)) {
-      throw new StoreFailure("a trial upload was answered with " + status);
+      throw provesNothing(status);
     }
     return status == 200;
+  }
+
+  private static StoreFailure provesNothing(int status) {
+    return new StoreFailure("a trial upload was answered with " + status);
   }
 
   private static int put(ObjectStore.Upload upload, Runnable beforeLastByte) throws StoreFailure {

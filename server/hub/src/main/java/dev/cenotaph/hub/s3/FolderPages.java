@@ -1,13 +1,17 @@
 package dev.cenotaph.hub.s3;
 
+import static dev.cenotaph.hub.s3.S3Calls.VERSIONS;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -21,9 +25,6 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * between the pages of the other. There, each page is cut from both listings of the whole folder.
  */
 record FolderPages(S3Calls calls, SideBySide each) {
-  /** What a server with real folders adds to a name, for the folder of its versions. */
-  private static final String VERSIONS = ".versions";
-
   private static final int LONGEST_PAGE = 4 * S3Calls.PAGE;
 
   /** Each costs three calls before an export begins. */
@@ -42,24 +43,22 @@ record FolderPages(S3Calls calls, SideBySide each) {
 
   private ObjectStore.Listing<S3Object> cut(String folder, String after, int limit)
       throws StoreFailure {
-    NavigableMap<String, Long> sizes = new TreeMap<>();
+    NavigableMap<String, Long> sizes = newestVersions(folder);
+    Map<String, Long> others = new HashMap<>();
     String cursor = "";
     do {
-      S3Calls.Versions page = calls.versions(folder, cursor, S3Calls.PAGE);
-      page.sizes().forEach(sizes::putIfAbsent);
-      cursor = page.next();
-    } while (!cursor.isEmpty());
-    // The first listing has this character in place of any that XML cannot carry.
-    Set<String> doubted = new HashSet<>(Sets.filter(sizes.keySet(), key -> key.contains("\uFFFD")));
-    do {
       ObjectStore.Listing<S3Object> page = calls.objects(folder, cursor, S3Calls.PAGE);
-      for (S3Object one : page.items()) {
-        if (sizes.putIfAbsent(one.key(), one.size()) == null) {
-          doubted.add(one.key());
-        }
-      }
+      page.items().forEach(one -> others.putIfAbsent(one.key(), one.size()));
       cursor = page.next();
     } while (!cursor.isEmpty());
+    if (!others.keySet().equals(sizes.keySet())) {
+      // The first kind leaves out what it fails to look up, and the second may have ended early.
+      newestVersions(folder).forEach(sizes::putIfAbsent);
+    }
+    // The first kind has this character in place of any that XML cannot carry.
+    Set<String> doubted = new HashSet<>(Sets.filter(sizes.keySet(), key -> key.contains("\uFFFD")));
+    doubted.addAll(Sets.difference(others.keySet(), sizes.keySet()));
+    others.forEach(sizes::putIfAbsent);
     List<S3Object> page = new ArrayList<>();
     // A hub of release 0.4.0 gives the cursor to the server, which compares it with the folders of
     // versions. So a page ends where one text lies after all of those, and before the next key.
@@ -75,6 +74,18 @@ record FolderPages(S3Calls calls, SideBySide each) {
       page.add(S3Object.builder().key(last).size(one.getValue()).build());
     }
     return new ObjectStore.Listing<>(filled(page, doubted), "");
+  }
+
+  /** Their sizes, by key. */
+  private NavigableMap<String, Long> newestVersions(String folder) throws StoreFailure {
+    NavigableMap<String, Long> sizes = new TreeMap<>();
+    String cursor = "";
+    do {
+      S3Calls.Versions page = calls.versions(folder, cursor, S3Calls.PAGE);
+      page.sizes().forEach(sizes::putIfAbsent);
+      cursor = page.next();
+    } while (!cursor.isEmpty());
+    return sizes;
   }
 
   /**
@@ -112,7 +123,7 @@ record FolderPages(S3Calls calls, SideBySide each) {
   }
 
   Optional<S3Calls.Head> filled(String key) throws StoreFailure {
-    return calls.head(key).filter(found -> !found.placeholder());
+    return calls.sureHead(key).filter(found -> !found.placeholder());
   }
 
   private List<S3Object> filled(List<S3Object> listed, Set<String> doubted) throws StoreFailure {

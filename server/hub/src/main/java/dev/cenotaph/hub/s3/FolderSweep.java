@@ -3,6 +3,7 @@ package dev.cenotaph.hub.s3;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -52,7 +53,11 @@ record FolderSweep(S3Calls calls) {
     for (S3Object object :
         calls.objects(folder, "", (int) Math.min(limit, S3Connector.BATCH)).items()) {
       if (!object.key().endsWith("/")) {
-        calls.head(object.key()).map(S3Calls.Head::version).ifPresent(found::add);
+        Optional<S3Calls.Head> head = calls.head(object.key());
+        found.addAll(
+            head.isPresent()
+                ? List.of(head.get().version())
+                : new ObjectDeletion(calls).filesOrPrune(object.key()));
       }
     }
     calls.delete(found);

@@ -43,19 +43,26 @@ final class PrefixSurvey {
 
   private void step() throws StoreFailure {
     boolean resumed = !cursor.isEmpty();
-    for (int page = 0; page < pagesPerStep; page++) {
-      cursor = new FolderWalk(calls, keys).page(cursor, walk::add);
-      if (cursor.isEmpty() || walk.isTooMuch()) {
-        known = walk;
-        walk = new Nesting(keys.prefix());
-        cursor = "";
-        if (resumed && known.parents().isEmpty()) {
-          calls.leaveMarker(keys.prefix() + MARKER);
-        }
-        return;
-      }
+    Nesting seen = walk;
+    boolean ended = false;
+    for (int page = 0; page < pagesPerStep && !ended; page++) {
+      cursor = new FolderWalk(calls, keys).page(cursor, seen::add);
+      ended = cursor.isEmpty() || seen.isTooMuch();
     }
-    if (known == null && calls.head(keys.prefix() + MARKER).isPresent()) {
+    if (ended) {
+      known = seen;
+      walk = new Nesting(keys.prefix());
+      cursor = "";
+    }
+    String marker = keys.prefix() + MARKER;
+    if (!seen.parents().isEmpty()) {
+      if (known != null && known.parents().isEmpty()) {
+        known = null;
+      }
+      calls.removeAll(marker, S3Calls.PAGE);
+    } else if (ended && resumed) {
+      calls.leaveMarker(marker);
+    } else if (known == null && calls.head(marker).isPresent()) {
       known = new Nesting(keys.prefix());
     }
   }

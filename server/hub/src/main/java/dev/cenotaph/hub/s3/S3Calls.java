@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.StorageClass;
@@ -70,6 +73,11 @@ final class S3Calls {
 
   private static final int READ_ATTEMPTS = 5;
   private static final Set<Integer> PASSING = Set.of(429, 500, 502, 503, 504);
+
+  /** What a server with real folders adds to a name, for the folder of its versions. */
+  static final String VERSIONS = ".versions";
+
+  private static final int LOOKS_AT_A_LISTED_OBJECT = 3;
   private static final String PLACEHOLDER = "cenotaph-placeholder";
   private static final Duration UPLOAD_LIFE = Duration.ofMinutes(15);
   private static final List<String> CONTENT_HEADERS =
@@ -87,6 +95,8 @@ final class S3Calls {
   private static final String ARCHIVED =
       "an object is archived. Restore it, or move it to a storage class that can be read at once";
 
+  private static final Pattern STRAY_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
+
   /** XML cannot carry these. */
   static final Pattern NOT_XML = Pattern.compile("[\\p{Cc}\\x{FFFE}\\x{FFFF}]");
 
@@ -94,8 +104,9 @@ final class S3Calls {
    * Versions and delete markers, and the cursor that follows them, which is empty at the end.
    *
    * @param sizes of the objects whose newest version is among them, and is no delete marker
+   * @param latest those that the server calls their object's newest
    */
-  record Versions(List<ObjectIdentifier> all, Map<String, Long> sizes, String next) {}
+  record Versions(List<ObjectIdentifier> all, Map<String, Long> sizes, Set<ObjectIdentifier> latest, String next) {}
 
   /** The newest version of an object. */
   record Head(ObjectIdentifier version, String tag, boolean placeholder, boolean archived) {
@@ -188,10 +199,17 @@ final class S3Calls {
       throw new StoreFailure("ListObjectVersions ignored its prefix, or its pages do not end");
     }
     Map<String, Long> sizes = new HashMap<>();
-    page.versions().stream()
+    Set<ObjectIdentifier> latest = new HashSet<>();
+    for (ObjectVersion one : page.versions()) {
+      if (Boolean.TRUE.equals(one.isLatest())) {
+        sizes.putIfAbsent(one.key(), one.size());
+        latest.add(version(one.key(), one.versionId()));
+      }
+    }
+    page.deleteMarkers().stream()
         .filter(one -> Boolean.TRUE.equals(one.isLatest()))
-        .forEach(one -> sizes.putIfAbsent(one.key(), one.size()));
-    return new Versions(all, sizes, next);
+        .forEach(one -> latest.add(version(one.key(), one.versionId())));
+    return new Versions(all, sizes, latest, next);
   }
 
   /** The first page of the folders whose names begin so, each with its last slash. */
@@ -269,16 +287,48 @@ final class S3Calls {
     return filledFolders(folder.substring(0, folder.length() - 1), 1).contains(folder);
   }
 
+  /**
+   * SeaweedFS answers 404 when a look-up of its own fails, while this kind of listing then fails.
+   * So an object is absent only if it is not listed either.
+   */
+  private <T> Optional<T> unlessAbsent(String key, SideBySide.Task<Optional<T>> look)
+      throws StoreFailure {
+    for (int attempt = 0; attempt < LOOKS_AT_A_LISTED_OBJECT; attempt++) {
+      Optional<T> found = look.call();
+      if (found.isPresent() || !isListed(key)) {
+        return found;
+      }
+    }
+    throw new StoreFailure(
+        "the server lists an object that it cannot find. If that lasts, store or delete the object again");
+  }
+
+  /** With real folders, longer names come before an object's versions, unless it is asked so. */
+  private boolean isListed(String key) throws StoreFailure {
+    String name = isFolder(key + VERSIONS + "/") ? key + VERSIONS : key;
+    return list(key, name, ListObjectsV2Request.builder().maxKeys(1)).contents().stream()
+        .anyMatch(one -> one.key().equals(key));
+  }
+
   private ListObjectsV2Response list(String prefix, ListObjectsV2Request.Builder ask)
       throws StoreFailure {
+    return list(prefix, prefix, ask);
+  }
+
+  private ListObjectsV2Response list(String within, String prefix, ListObjectsV2Request.Builder ask)
+      throws StoreFailure {
+    // SeaweedFS repeats the prefix with no encoding, and the library fails if it cannot decode that.
+    if (!STRAY_PERCENT.matcher(prefix).find()) {
+      ask.encodingType(EncodingType.URL);
+    }
     ListObjectsV2Response page =
         call(
             "ListObjectsV2",
             () ->
                 reader.listObjectsV2(
-                    ask.bucket(bucket).prefix(prefix).encodingType(EncodingType.URL).build()));
+                    ask.bucket(bucket).prefix(prefix).build()));
     if (page.isTruncated() == null
-        || !page.contents().stream().allMatch(one -> one.key().startsWith(prefix))) {
+        || !page.contents().stream().allMatch(one -> one.key().startsWith(within))) {
       throw new StoreFailure("ListObjectsV2 ignored its prefix, or answered with no listing");
     }
     return page;
@@ -337,7 +387,7 @@ final class S3Calls {
     List<ObjectIdentifier> together = new ArrayList<>();
     for (ObjectIdentifier one : versions) {
       if (NOT_XML.matcher(one.key()).find()) {
-        call(
+        change(
             "DeleteObject",
             () ->
                 s3.deleteObject(
@@ -358,11 +408,15 @@ final class S3Calls {
 
   private void deleteTogether(List<ObjectIdentifier> versions) throws StoreFailure {
     DeleteObjectsResponse answer =
-        call(
+        change(
             "DeleteObjects",
             () ->
                 s3.deleteObjects(
                     ask -> ask.bucket(bucket).delete(all -> all.objects(versions).quiet(true))));
+    if (answer.errors().stream().anyMatch(one -> "InternalError".equals(one.code()))) {
+      throw StoreFailure.unanswered(
+          "DeleteObjects failed for " + answer.errors().size() + " versions (InternalError)");
+    }
     if (!answer.errors().isEmpty()) {
       throw new StoreFailure(
           "the server refused to delete "
@@ -393,6 +447,11 @@ final class S3Calls {
             && objects(key, "", 1).items().stream().anyMatch(one -> one.key().equals(key))
         ? unless(Set.of(404), "HeadObject", request)
         : answer;
+  }
+
+  /** Like {@link #head}, but empty only if the object is surely absent. */
+  Optional<Head> sureHead(String key) throws StoreFailure {
+    return unlessAbsent(key, () -> head(key));
   }
 
   Optional<Head> head(String key) throws StoreFailure {
@@ -430,30 +489,32 @@ final class S3Calls {
     }
   }
 
+  /** Whether {@link #createPlaceholder} failed because the server says that the key is too long. */
+  static boolean isTooLong(StoreFailure failure) {
+    return failure.toString().endsWith("(KeyTooLongError)");
+  }
+
   /** Gives the new placeholder's ETag, or nothing if the key is taken. */
   Optional<String> createPlaceholder(String key) throws StoreFailure {
     byte[] random = new byte[PLACEHOLDER_BYTES];
     RANDOM.nextBytes(random);
-    return unless(
-            Set.of(409, 412),
-            "PutObject",
-            () ->
-                s3.putObject(
-                    ask ->
-                        ask.bucket(bucket)
-                            .key(key)
-                            .ifNoneMatch("*")
-                            .metadata(Map.of(PLACEHOLDER, "true")),
-                    RequestBody.fromBytes(random)))
-        .map(PutObjectResponse::eTag);
+    Supplier<PutObjectResponse> put =
+        () ->
+            s3.putObject(
+                ask ->
+                    ask.bucket(bucket)
+                        .key(key)
+                        .ifNoneMatch("*")
+                        .metadata(Map.of(PLACEHOLDER, "true")),
+                RequestBody.fromBytes(random));
+    return unless(Set.of(409, 412), "PutObject", put).map(PutObjectResponse::eTag);
   }
 
   /** Empty if the object has gone, is a placeholder, or has no byte at the offset. */
   Optional<ReadableStore.Part> read(String key, long offset, int bytes) throws StoreFailure {
     String range = "bytes=" + offset + "-" + (offset + bytes - 1);
-    return unless(
-            Set.of(404, 416),
-            "GetObject",
+    return get(
+            key,
             () ->
                 reader.getObject(
                     ask -> ask.bucket(bucket).key(key).range(range),
@@ -468,6 +529,22 @@ final class S3Calls {
                               ByteString.copyFrom(body.readNBytes(bytes)), size, answer.eTag()));
                     }))
         .flatMap(part -> part);
+  }
+
+  /** Empty if the object is surely absent, or the range lies outside it. */
+  private <T> Optional<T> get(String key, Supplier<T> request) throws StoreFailure {
+    Supplier<Optional<T>> inRange =
+        () -> {
+          try {
+            return Optional.of(request.get());
+          } catch (SdkServiceException e) {
+            if (e.statusCode() == 416) {
+              return Optional.empty();
+            }
+            throw e;
+          }
+        };
+    return unlessAbsent(key, () -> unless(Set.of(404), "GetObject", inRange)).flatMap(one -> one);
   }
 
   ObjectStore.Upload signFill(String key, String tag) {
@@ -485,11 +562,7 @@ final class S3Calls {
   Optional<ObjectStore.Content> open(String key, String tag, @Nullable String range)
       throws StoreFailure {
     ResponseInputStream<GetObjectResponse> body =
-        unless(
-                Set.of(404, 416),
-                "GetObject",
-                () -> reader.getObject(ask -> ask.bucket(bucket).key(key).range(range)))
-            .orElse(null);
+        get(key, () -> reader.getObject(ask -> ask.bucket(bucket).key(key).range(range))).orElse(null);
     if (body == null) {
       return range == null ? Optional.empty() : open(key, tag, null);
     }
@@ -517,16 +590,31 @@ final class S3Calls {
     return metadata.keySet().stream().anyMatch(name -> Ascii.equalsIgnoreCase(name, PLACEHOLDER));
   }
 
-  private static ObjectIdentifier version(String key, String id) {
+  static ObjectIdentifier version(String key, String id) {
     return ObjectIdentifier.builder().key(Strings.nullToEmpty(key)).versionId(id).build();
+  }
+
+  private static String codeOf(SdkServiceException e) {
+    return e instanceof AwsServiceException aws && aws.awsErrorDetails() != null
+        ? Strings.nullToEmpty(aws.awsErrorDetails().errorCode())
+        : "";
+  }
+
+  /**
+   * A proxy or a gateway that has given up may have passed the request on. So only the server's own
+   * refusal shows that a change will never be made.
+   */
+  private static boolean isRefusal(SdkServiceException e) {
+    return switch (e.statusCode()) {
+      case 501 -> true;
+      case 503 -> codeOf(e).equals("SlowDown");
+      default -> e.statusCode() >= 300 && e.statusCode() < 500 && e.statusCode() != 408;
+    };
   }
 
   /** The server's code for an error tells more than its status does. */
   private static String explain(SdkServiceException e) {
-    String code =
-        e instanceof AwsServiceException aws && aws.awsErrorDetails() != null
-            ? Strings.nullToEmpty(aws.awsErrorDetails().errorCode())
-            : "";
+    String code = codeOf(e);
     String hint =
         switch (code) {
           case "InvalidObjectState" -> "; " + ARCHIVED;
@@ -549,13 +637,22 @@ final class S3Calls {
     return unless(Set.of(), name, request).orElseThrow();
   }
 
+  private static <T> T change(String name, Supplier<T> request) throws StoreFailure {
+    return unless(status -> false, name, request, Predicate.not(S3Calls::isRefusal)).orElseThrow();
+  }
+
   private static <T> Optional<T> unless(Set<Integer> statuses, String name, Supplier<T> request)
       throws StoreFailure {
     return unless(statuses::contains, name, request);
   }
 
-  /** The library's own messages can quote a key, so none is passed on. */
   private static <T> Optional<T> unless(IntPredicate meansNothing, String name, Supplier<T> request)
+      throws StoreFailure {
+    return unless(meansNothing, name, request, answer -> false);
+  }
+
+  /** The library's own messages can quote a key, so none is passed on. */
+  private static <T> Optional<T> unless(IntPredicate meansNothing, String name, Supplier<T> request, Predicate<SdkServiceException> mayStillRun)
       throws StoreFailure {
     try {
       return Optional.of(request.get());
@@ -563,7 +660,8 @@ final class S3Calls {
       if (meansNothing.test(e.statusCode()) && !(e instanceof NoSuchBucketException)) {
         return Optional.empty();
       }
-      throw new StoreFailure(name + " answered " + e.statusCode() + explain(e));
+      String what = name + " answered " + e.statusCode() + explain(e);
+      throw mayStillRun.test(e) ? StoreFailure.unanswered(what) : new StoreFailure(what);
     } catch (ApiCallTimeoutException e) {
       throw new StoreFailure(
           name + " got no answer within " + TIMEOUT.toSeconds() + " s", /* timedOut= */ true);

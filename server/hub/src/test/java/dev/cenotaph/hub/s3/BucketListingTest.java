@@ -52,6 +52,7 @@ class BucketListingTest extends BucketFixture {
     assertThat(bucket.tag(first("ann"), "scans")).isEmpty();
     bucket.delete(first("ann"), "scans");
     assertThat(server.keys(name, "people/ann/")).containsExactly("people/ann/scans/1");
+    assertThat(bucket.removeThrough(List.of(first("ann")), 100)).containsExactly(1L);
   }
 
   /** Beside a listed object, such a folder leaves no sign. That is outside the fault model. */

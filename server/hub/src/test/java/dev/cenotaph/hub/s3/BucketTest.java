@@ -99,6 +99,7 @@ class BucketTest extends BucketFixture {
     bucket.removeThrough(List.of(first("ann")), 100);
     for (String object : names) {
       assertThat(bucket.tag(first("ann"), object)).as(object).isEmpty();
+      bucket.delete(first("ann"), object);
     }
   }
 
@@ -152,6 +153,7 @@ class BucketTest extends BucketFixture {
     server.plant(name, "people-too/big/file", "z");
 
     assertThat(bucket.count(List.of("big")).get(0).rows()).isEqualTo(1100);
+    assertThat(bucket.count(List.of("big"), 10).get(0).rows()).isEqualTo(10);
     assertThat(all(cursor -> bucket.names(first("big"), cursor)))
         .containsExactlyInAnyOrderElementsOf(names);
     assertThat(exported(bucket, "big")).hasSize(1100).doesNotHaveDuplicates();

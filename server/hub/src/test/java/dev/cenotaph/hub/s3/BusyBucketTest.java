@@ -63,6 +63,15 @@ class BusyBucketTest {
   }
 
   @Test
+  void aMarkerIsNeitherTrustedNorLeftOnceAWalkHasMetAFolderOfFolders() throws IOException {
+    keys.add("people/.cenotaph-flat");
+    keys.add("people/a/ann/scan");
+
+    assertThatIOException().isThrownBy(() -> count(open())).withMessageContaining("still looking");
+    assertThat(keys).doesNotContain("people/.cenotaph-flat");
+  }
+
+  @Test
   void aReadRidesOutThrottling() throws IOException {
     toThrottle.set(2);
 
@@ -80,11 +89,14 @@ class BusyBucketTest {
 
   private void answer(HttpExchange call) throws IOException {
     try (call) {
-      call.getRequestBody().readAllBytes();
+      String body = new String(call.getRequestBody().readAllBytes(), UTF_8);
       call.getResponseHeaders().add("ETag", "1");
       String key = call.getRequestURI().getPath().replaceFirst("/files/?", "");
       if (toThrottle.getAndDecrement() > 0) {
         call.sendResponseHeaders(503, -1);
+      } else if (call.getRequestMethod().equals("POST")) {
+        keys.removeIf(one -> body.contains(">" + one + "<"));
+        call.sendResponseHeaders(200, -1);
       } else if (call.getRequestMethod().equals("GET")) {
         byte[] xml = listing(call.getRequestURI().getQuery()).getBytes(UTF_8);
         call.sendResponseHeaders(200, xml.length);

@@ -6,12 +6,14 @@ import dev.cenotaph.redis.NotedBackups;
 import dev.cenotaph.redis.RedisAccess;
 import dev.cenotaph.redis.RedisConfig;
 import dev.cenotaph.redis.RedisStore;
+import dev.cenotaph.redis.ReopenedKeys;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -58,6 +60,25 @@ public final class RedisCommand {
     PrintWriter out = spec.commandLine().getOut();
     out.println("ACL SETUSER cenotaph-agent on " + RedisAccess.forAgent(keys));
     out.println("ACL SETUSER cenotaph-app on " + RedisAccess.forApps(keys));
+  }
+
+  @Command(
+      name = "reopened-keys",
+      description = {
+        "Say whether the keys that other clients wrote for a reopened subject are old or new.",
+        "\"old\" deletes them at once, and \"new\" keeps them. If they are mixed, delete the old ones by hand and answer \"new\"."
+      },
+      footer = {"%nExamples:", "  cenotaph redis reopened-keys cache.json cus-1042 new"})
+  void reopenedKeys(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Parameters(paramLabel = "SUBJECT") String subject,
+      @Parameters(paramLabel = "old|new") String age)
+      throws IOException {
+    switch (age) {
+      case "old" -> ReopenedKeys.callOld(RedisConfig.read(file), subject);
+      case "new" -> ReopenedKeys.callNew(RedisConfig.read(file), subject);
+      default -> throw new ParameterException(spec.commandLine(), "Answer old or new");
+    }
   }
 
   @Command(
