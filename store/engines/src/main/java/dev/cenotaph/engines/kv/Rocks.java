@@ -19,6 +19,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -65,7 +66,7 @@ public final class Rocks implements AutoCloseable {
     DurableFiles.createFolder(folder);
     loadLibrary(folder);
     checkFormat(folder, families);
-    tuning = new Tuning();
+    tuning = new Tuning(folder);
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Family family : families) {
       descriptors.add(
@@ -80,7 +81,30 @@ public final class Rocks implements AutoCloseable {
       tuning.close();
       throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
     }
+    requireTableFiles();
     tuning.pace.follow(families.stream().map(this::table).toList());
+  }
+
+  /** RocksDB checks this itself only together with checks that {@link Tuning} turns off. */
+  private void requireTableFiles() throws IOException {
+    for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
+      Path file = folder.resolve(Path.of(table.fileName()).getFileName());
+      // A merge may have replaced it since it was listed.
+      if (file.toFile().length() != table.size() && isLive(table)) {
+        close();
+        throw new IOException("Cannot open " + folder + ": " + file + " is missing or cut short");
+      }
+    }
+  }
+
+  private boolean isLive(LiveFileMetaData table) {
+    return db.getLiveFilesMetaData().stream()
+        .anyMatch(now -> now.fileName().equals(table.fileName()));
+  }
+
+  /** See {@link dev.cenotaph.engines.RowEngine#metDamage}. */
+  public boolean metDamage() {
+    return tuning.failedMerges.metDamage();
   }
 
   /** The table, for use inside {@link #call}. */
@@ -158,7 +182,8 @@ public final class Rocks implements AutoCloseable {
   }
 
   void purge(Purge purge, LongSupplier freeBytes) throws IOException {
-    // A rewrite that meets a bad block makes RocksDB fail every write until it is opened again.
+    // A rewrite that meets a bad block has been in vain, and in a scratch copy it fails every
+    // write.
     check();
     call(
         () -> {

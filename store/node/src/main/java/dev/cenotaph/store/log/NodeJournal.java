@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +87,12 @@ public final class NodeJournal implements AutoCloseable {
 
       @Override
       public void forget() {
-        NodeJournal.this.forget(shard);
+        NodeJournal.this.forget(name -> name.shard() == shard);
+      }
+
+      @Override
+      public void forget(long sequence) {
+        NodeJournal.this.forget(name -> name.shard() == shard && name.sequence() == sequence);
       }
 
       @Override
@@ -181,10 +187,10 @@ public final class NodeJournal implements AutoCloseable {
     }
   }
 
-  private void forget(int shard) {
+  private void forget(Predicate<JournalFiles.Segment> which) {
     flush();
     parts.stream()
-        .filter(part -> part.segments.stream().anyMatch(segment -> segment.shard() == shard))
+        .filter(part -> part.segments.stream().map(JournaledSegment::name).anyMatch(which))
         .mapToLong(Part::number)
         .max()
         .ifPresent(this::checkpoint);

@@ -2,7 +2,6 @@ package dev.cenotaph.store.writable;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -14,6 +13,8 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Fencing;
+import dev.cenotaph.store.data.Folders;
+import dev.cenotaph.store.data.LostLogs;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
@@ -23,9 +24,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +41,6 @@ import org.slf4j.LoggerFactory;
  * thread.
  */
 final class Repair {
-  static final String LOST_PREFIX = "lost-";
 
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
@@ -106,24 +109,47 @@ final class Repair {
               .formatted(best.backup() == null ? best.node() : best.backup().folder(), damage));
     }
     boolean wantsLog = options.from() == null || own.node().equals(options.from());
-    remains = wantsLog ? addOwnLog(primary) : null;
+    remains = wantsLog ? addLogs(primary, options.from() == null) : null;
   }
 
-  private @Nullable LogRemains addOwnLog(CopyIncarnation primary) throws IOException {
-    if (!best.equals(own)) {
-      return LogRemains.addTo(data.incomingMarker(), lineageOfBest(), () -> {}, context, fences);
-    }
+  /** Adds this copy's log, and then those of the copies that cannot take the shard over. */
+  private @Nullable LogRemains addLogs(CopyIncarnation primary, boolean ofOthers)
+      throws IOException {
+    List<Holding> further =
+        salvageable.stream()
+            .filter(other -> ofOthers)
+            .flatMap(other -> new OtherCopies(context).askAboutLog(other.node()).stream())
+            .filter(log -> log.lastRecord() > best.lastRecord())
+            .sorted(Comparator.comparingLong(Holding::lastRecord))
+            .toList();
     // A copy whose log continues its data applies that as it closes, as far as any damage.
-    if (primary.hasReadableLog() && primary.log().loss() == null && !ownLog.goesFurtherThan(own)) {
+    if (best.equals(own)
+        && further.isEmpty()
+        && primary.hasReadableLog()
+        && primary.log().loss() == null
+        && !ownLog.goesFurtherThan(own)) {
       return null;
     }
-    LogMarker applied = primary.store().applied();
-    return LogRemains.addTo(
-        applied,
-        lineageOfBest(),
-        () -> primary.store().snapshot(data.prepare(), applied),
-        context,
-        fences);
+    LogMarker base = best.equals(own) ? primary.store().applied() : data.incomingMarker();
+    var isReady = new AtomicBoolean(!best.equals(own));
+    Io.Action getReady =
+        () -> {
+          if (!isReady.getAndSet(true)) {
+            primary.store().snapshot(data.prepare(), base);
+          }
+        };
+    var sum =
+        new LogRemains(List.of(), lineageOfBest(), base)
+            .plus(context.layout().writeLog(), getReady, context, fences);
+    for (Holding other : further) {
+      getReady.run();
+      Path scratch = data.incoming().resolve("other-log");
+      sum =
+          sum.plus(
+              Salvage.fetchLog(context, other.node(), scratch, fences), getReady, context, fences);
+      Folders.delete(scratch);
+    }
+    return sum.added().isEmpty() ? null : sum;
   }
 
   /** Adds the replicas' copies to the sources. */
@@ -263,12 +289,9 @@ final class Repair {
    */
   RepairReport carryOut(long highestRecorded) throws IOException {
     Path writes = context.layout().writes();
-    if (Files.exists(writes)) {
-      Path aside = writes.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
-      DurableFiles.rename(writes, aside);
-      LOG.warn("What was left of the log is now in {}. The next purge deletes it.", aside);
-    }
     Lineage lineage = remains == null ? lineageOfBest() : remains.lineage();
+    LostLogs lostLogs = context.backups().lostLogs();
+    Path lostLog = Files.exists(writes) ? lostLogs.take(writes) : null;
     String setAside = null;
     if (!best.equals(own)) {
       if (isGivenUp(own.reaches(), lineage) || (bestIsDamaged && own.reaches().offset() > 0)) {
@@ -306,6 +329,13 @@ final class Repair {
     }
     WriteLog.create(context.layout().writeLog(), start, lineage.through(kept), random);
 
+    if (lostLog != null && LogRemains.isSpent(lostLog, lineage.through(kept), remains)) {
+      lostLogs.delete(lostLog);
+    } else if (lostLog != null) {
+      LOG.warn(
+          "The old log may hold writes that could not be added. It is set aside in {}", lostLog);
+      setAside = Objects.requireNonNullElse(setAside, lostLog.toString());
+    }
     var report =
         new RepairReport(
             best.describe(),
@@ -343,7 +373,7 @@ final class Repair {
 
   /** Whether a copy may hold records that the chosen one lacks. */
   private boolean isGivenUp(LogMarker copy, Lineage ofBest) {
-    long end = remains == null ? best.reaches().offset() : remains.end();
+    long end = remains == null ? best.reaches().offset() : remains.end().offset();
     return copy.offset() > 0 && !ofBest.through(end).includes(copy);
   }
 }
