@@ -17,6 +17,8 @@
 
 A count that fails is retried in halves, and each half would cost a pass over the database. So `DoubtfulKeys` remembers one key for each such subject, and looks at that first.
 
+**What failed.** At first the patrol passed over such a key in silence. On a real cluster the erasure was then partial with no reason given, so the patrol now fails for that subject.
+
 **Tests.** `OtherClientsTest`. It replaces the tests that asserted the deletion, among them that of [doors-1](doors-1-stale-key-outlives-a-reopening.md).
 
-**Cost.** A plain client's stale key now stays until the answer, where that client can read it. The erasure shows a lapse even if the answer is `new`. After Redis loses its fences, each reopened subject with such keys needs an answer, and the cache stays closed for the six failed attempts that make an erasure partial.
+**Cost.** A plain client's stale key now stays until the answer, where that client can read it. The erasure shows a lapse even if the answer is `new`, and the patrol runs at its hurried pace until then. After Redis loses its fences, each reopened subject with such keys needs an answer, and the cache stays closed for the six failed attempts that make an erasure partial, which took 5 s in one run.

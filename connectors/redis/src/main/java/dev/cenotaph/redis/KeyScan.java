@@ -91,8 +91,14 @@ final class KeyScan implements Verifier, RowScan {
   @Override
   public long remove(List<Row> rows) throws IOException {
     long removed = 0;
+    boolean inDoubt = false;
     for (List<Row> part : Lists.partition(rows, Server.STEP_KEYS)) {
-      removed += Sweeper.remove(server, part.stream().map(KeyScan::doomed).toList()).gone().size();
+      Sweeper.Removal removal = Sweeper.remove(server, part.stream().map(KeyScan::doomed).toList());
+      removed += removal.gone().size();
+      inDoubt |= !removal.inDoubt().isEmpty();
+    }
+    if (inDoubt) {
+      throw new IOException(DoubtfulKeys.UNDATED);
     }
     return removed;
   }

@@ -168,7 +168,9 @@ class OtherClientsTest extends CacheFixture {
             .filter(row -> row.subject().equals("ann") && row.generation() == 1)
             .toList();
     assertThat(suspects).hasSize(1);
-    assertThat(patrol().remove(suspects)).isZero();
+    assertThatIOException()
+        .isThrownBy(() -> patrol().remove(suspects))
+        .withMessageContaining("reopened-keys");
 
     assertThat(pool.exists(CART)).isTrue();
     assertThatIOException()
