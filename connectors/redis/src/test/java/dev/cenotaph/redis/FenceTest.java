@@ -8,7 +8,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Row;
@@ -196,6 +198,25 @@ class FenceTest extends CacheFixture {
       assertThatIOException()
           .isThrownBy(() -> TestRedis.onLease(promoted, server.config().keys()).get("ann", "k"))
           .withMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void anOldPrimaryThatStillRunsConfirmsNoSweepThatTheNewOneLacks(@TempDir Path folder)
+      throws Exception {
+    try (TestRedis promoted = new TestRedis(folder, false)) {
+      promoted.follow(server);
+      promoted.raw(Jedis::replicaofNoOne);
+      fence("ann", 2);
+      sweep("ann");
+      boolean left = promoted.raw(redis -> redis.exists("user:ann:k"));
+      assertThat(left).isTrue();
+
+      KnownBug.expectedToFail(
+          "objects-12",
+          () ->
+              assertThatIOException()
+                  .isThrownBy(() -> store.verifier().count(List.of(new Target("ann", 1)))));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,13 +56,15 @@ class BucketListingTest extends BucketFixture {
     assertThat(bucket.removeThrough(List.of(first("ann")), 100)).containsExactly(1L);
   }
 
-  /** Beside a listed object, such a folder leaves no sign. That is outside the fault model. */
+  /** Beside a listed object, such a folder leaves no sign. */
   @Test
   void whatAnExportCannotSeeStillFailsTheSweep() throws Exception {
     Bucket bucket = create(false);
     server.plant(name, "people/ann/scan", "x");
     server.plant(name, "people/ann/deed.versions/1", "x");
-    assertThat(exported(bucket, "ann")).containsExactly("ann/scan");
+    assertThat(exported(bucket, "ann")).contains("ann/scan");
+    KnownBug.expectedToFail(
+        "objects-11", () -> assertThat(exported(bucket, "ann")).contains("ann/deed.versions/1"));
 
     assertThatIOException()
         .isThrownBy(() -> bucket.removeThrough(List.of(first("ann")), 100))
