@@ -7,6 +7,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
@@ -86,6 +87,13 @@ class ReopenedSubjectsTest {
     store.guards.put("bo", 3L);
     assertThat(reads().resolve("email", "new@example.com").join()).containsExactly("bo");
     assertThat(Identifiers.fetch(store::opened, again, List.of("email"))).containsKey("email");
+  }
+
+  @Test
+  void aPreviewGivesTheDateOfKeptRows() {
+    store.kept.put("cy", List.of(new ReadableStore.Kept("ledger", 2, "Tax law", 5, 9)));
+    assertThat(reads().preview("cy").join().getPreview().getTables(0).getKeptUntilMs())
+        .isEqualTo(9);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.rules.TriggerRule;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +80,9 @@ final class Sweeper {
    */
   Map<Target, Long> sweep(Sweeps.Reach reach, Predicate<PersonalTable> fits, boolean resumed)
       throws SQLException {
-    sql.run("SELECT cenotaph_private.begin_sweep()");
+    sql.run(
+        "SELECT set_config('cenotaph.harmless', ?::text[]::text, true), cenotaph_private.begin_sweep()",
+        (Object) new TriggerRule(sql, schema).harmless());
     dropHistories(true);
     for (PersonalTable table : own) {
       if (fits.test(table)
@@ -122,6 +125,24 @@ final class Sweeper {
         Targets.of(targets.list().stream().filter(each -> room(each) == limit).toList());
     for (Blockers.Blocker blocker : Blockers.find(sql, schema, own, stuck, retention, "w.erased")) {
       throw new SQLException(blocker.why());
+    }
+    // Its publisher's marker has come, so nothing more will arrive for these.
+    for (PersonalTable table : Subscriptions.fedTables(sql, schema)) {
+      OwnedRows.followIndexes(sql, table);
+      String left =
+          OwnedRows.select(
+              table.links,
+              table.name,
+              "1",
+              "%s && w.erased AND NOT %s"
+                  .formatted(Owners.of(table.links, "t"), Fates.kept(table, retention)));
+      if (!stuck
+          .query(sql, "SELECT FROM w, LATERAL (%s LIMIT 1) found".formatted(left), row -> true)
+          .isEmpty()) {
+        throw new SQLException(
+            table.name
+                + " has rows that its publisher's sweep has left, as after a dropped partition. If that does not pass, delete them as the agent's role");
+      }
     }
   }
 

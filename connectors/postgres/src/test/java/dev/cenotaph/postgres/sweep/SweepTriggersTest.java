@@ -40,6 +40,7 @@ class SweepTriggersTest extends AttachedBank {
   void theSubjectsAnonymizedRowMayChange() throws Exception {
     add(BILLS, ANONYMIZED);
     server.sql(TOTAL);
+    accept("public.bills.total");
     fence("pat", 2);
 
     assertThat(List.of(sweep("pat", 2), sweep("pat", 2))).containsExactly(2L, 1L);
@@ -101,6 +102,7 @@ class SweepTriggersTest extends AttachedBank {
     server.sql(
         FUNCTION.formatted("INSERT INTO notes VALUES (NEW.customer, to_jsonb(OLD))")
             + "CREATE TRIGGER theirs AFTER UPDATE ON bills FOR EACH ROW EXECUTE FUNCTION theirs()");
+    accept("public.notes.body");
 
     erase("pat");
     assertThat(server.sql("SELECT body FROM notes")).containsOnly("note on ann", "note on bo");
