@@ -1,6 +1,7 @@
 package dev.cenotaph.hub;
 
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.hub.connector.UnfencedStore;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,6 +14,7 @@ final class LongSweeps {
   private static final int FIRST_LOOK = 8;
 
   interface Counter {
+    /** {@link UnfencedStore#UNCOUNTED} if the store stopped counting. */
     long rows(String subject) throws StoreFailure;
   }
 
@@ -37,7 +39,7 @@ final class LongSweeps {
         throw new StoreFailure(
             "the store keeps saying that it removes the subject's rows, but their count does not fall");
       }
-      seen.rows = rows;
+      seen.rows = rows == UnfencedStore.UNCOUNTED ? seen.rows : rows;
       seen.nextLook = 2 * seen.chunks;
     }
   }

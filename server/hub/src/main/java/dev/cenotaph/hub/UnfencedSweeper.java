@@ -48,6 +48,9 @@ final class UnfencedSweeper implements StoreWork {
   private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
   private static final Duration LONGEST_PAUSE = Duration.ofDays(1);
 
+  /** Only whether a subject has any row decides what is done, and a whole count may never end. */
+  private static final long ENOUGH_ROWS = 1000;
+
   private final Sweeper.Setting setting;
   private final MarkedStore.Opener directory;
   private final LongSupplier epochMillis;
@@ -196,7 +199,7 @@ final class UnfencedSweeper implements StoreWork {
       } else {
         unfinished.put(subject, pauseAfter(answer));
         if (pauseAfter(answer).isZero()) {
-          longSweeps.removedChunk(subject, huge -> store().count(List.of(huge)).get(0).rows());
+          longSweeps.removedChunk(subject, this::wholeCount);
         }
       }
     }
@@ -210,6 +213,11 @@ final class UnfencedSweeper implements StoreWork {
     Set<String> live = Identifiers.holders(directory, identifiers);
     live.removeIf(other -> Generations.isTombstone(setting.fences().generation(other)));
     return live.isEmpty() ? Optional.empty() : Optional.of(String.join(" ", live));
+  }
+
+  private long wholeCount(String subject) throws StoreFailure {
+    long rows = store().count(List.of(subject), ENOUGH_ROWS).get(0).rows();
+    return rows == ENOUGH_ROWS ? UnfencedStore.UNCOUNTED : rows;
   }
 
   /** A counted store is not asked to delete the millions of earlier subjects that it never knew. */
@@ -294,7 +302,7 @@ final class UnfencedSweeper implements StoreWork {
       throw new StoreFailure(
           "it has no fence, and cannot tell a reopened subject's old rows from new ones");
     }
-    return store().count(List.of(target.subject())).get(0).withKept();
+    return store().count(List.of(target.subject()), ENOUGH_ROWS).get(0).withKept();
   }
 
   @Override
@@ -321,7 +329,7 @@ final class UnfencedSweeper implements StoreWork {
     for (List<String> batch :
         setting.batches(subjects.stream().filter(this::stands).map(Erased::subject).toList())) {
       Iterator<ReadableStore.Count> found =
-          setting.counts().call(batch, () -> store().count(batch)).iterator();
+          setting.counts().call(batch, () -> store().count(batch, ENOUGH_ROWS)).iterator();
       batch.forEach(subject -> all.put(subject, found.next()));
     }
     return all;

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class UnfencedSweeperTest {
   private static final List<Target> ANN = List.of(new Target("ann", 2));
+  private static final long MOST_COUNTED_IN_TIME = 50_000;
 
   /** It deletes whatever rows it has, and notes each call beside the announcements. */
   private final class Vendor implements UnfencedStore {
@@ -44,13 +45,22 @@ class UnfencedSweeperTest {
         throw failure;
       }
       long removed = rows;
-      rows = 0;
+      rows = status == UnfencedStore.Status.MORE ? Math.max(0, rows - limit) : 0;
       return List.of(new UnfencedStore.Answer(status, removed, Duration.ZERO, ""));
     }
 
     @Override
-    public List<Count> count(List<String> subjects) {
-      return List.of(new Count(rows, NO_GUARD));
+    public List<Count> count(List<String> subjects) throws StoreFailure {
+      return count(subjects, Long.MAX_VALUE);
+    }
+
+    @Override
+    public List<Count> count(List<String> subjects, long enough) throws StoreFailure {
+      long counted = Math.min(rows, enough);
+      if (counted > MOST_COUNTED_IN_TIME) {
+        throw new StoreFailure("too slow", /* timedOut= */ true);
+      }
+      return List.of(new Count(counted, NO_GUARD));
     }
 
     @Override
@@ -104,6 +114,20 @@ class UnfencedSweeperTest {
     assertThat(sweeper.count(ANN)).containsExactly(3);
     assertThat(sweeper.sweep(ANN, 10)).containsExactly(3);
     assertThat(steps).containsExactly("opening", "call", "ended");
+  }
+
+  @Test
+  void aSubjectThatIsTooLargeToCountIsStillFoundAndSwept() throws IOException {
+    rows = 60_000;
+    status = UnfencedStore.Status.MORE;
+
+    assertThat(sweeper.withRows(Stream.of("ann"))).hasSize(1);
+    assertThat(sweeper.recount(ANN.get(0))).isPositive();
+    for (int chunk = 0; chunk < 60; chunk++) {
+      sweeper.sweep(ANN, 1000);
+    }
+
+    assertThat(rows).isZero();
   }
 
   @Test
