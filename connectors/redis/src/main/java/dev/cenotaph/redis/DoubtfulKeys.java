@@ -31,7 +31,9 @@ final class DoubtfulKeys {
   private final KeyPattern pattern;
   private final boolean idsAreEncoded;
 
-  /** One such key for each subject. A failed count is retried in halves, which then need no pass. */
+  /**
+   * One such key for each subject. A failed count is retried in halves, which then need no pass.
+   */
   private final Map<String, String> examples =
       CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).<String, String>build().asMap();
 

@@ -59,7 +59,9 @@ public final class KeyPattern {
         : null;
   }
 
-  /** The other subjects whose key this would be, had a client written their ids with no encoding. */
+  /**
+   * The other subjects whose key this would be, had a client written their ids with no encoding.
+   */
   List<String> unencodedSubjectsOf(String name) {
     List<String> subjects = new ArrayList<>();
     int end = name.startsWith(prefix) ? name.indexOf(separator, prefix.length()) : -1;

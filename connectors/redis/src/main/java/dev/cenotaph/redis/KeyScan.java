@@ -109,7 +109,8 @@ final class KeyScan implements Verifier, RowScan {
   }
 
   /** A key in doubt is given as one of the first generation, and is put in {@code doubted} too. */
-  private List<Row> rows(Server.Page page, Predicate<String> wanted, Map<String, String> doubted) throws IOException {
+  private List<Row> rows(Server.Page page, Predicate<String> wanted, Map<String, String> doubted)
+      throws IOException {
     List<String> names = new ArrayList<>();
     List<String> subjects = new ArrayList<>();
     for (String name : page.names()) {

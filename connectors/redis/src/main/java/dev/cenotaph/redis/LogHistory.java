@@ -5,8 +5,9 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Whether this run of the server has written an append-only file, which stays on its disk if the log
- * is switched off. The server shows no trace of a log that it began with, so the agent notes that.
+ * Whether this run of the server has written an append-only file, which stays on its disk if the
+ * log is switched off. The server shows no trace of a log that it began with, so the agent notes
+ * that.
  */
 record LogHistory(Server server) {
   /** The field of the fences that holds the run's id, a space, and whether it had the log on. */

@@ -25,11 +25,17 @@ import redis.clients.jedis.util.JedisURIHelper;
  * @param pattern a {@link KeyPattern}
  * @param snapshot whether the server keeps a snapshot file, or null to go by what it has done
  * @param caFile holds the only certificate authorities to trust, or is null for the JVM's own
- * @param appendOnly whether the server began this run with an append-only file, if no agent saw that
+ * @param appendOnly whether the server began this run with an append-only file, if no agent saw
+ *     that
  * @param idsAreEncoded whether every client percent-encodes ids as the library does
  */
 public record RedisConfig(
-    String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile, @Nullable Boolean appendOnly, @Nullable Boolean idsAreEncoded) {
+    String url,
+    String pattern,
+    @Nullable Boolean snapshot,
+    @Nullable String caFile,
+    @Nullable Boolean appendOnly,
+    @Nullable Boolean idsAreEncoded) {
   /** What the driver takes. It would fail only on connecting, and could quote the password. */
   private static final Pattern URL =
       Pattern.compile(
@@ -49,7 +55,8 @@ public record RedisConfig(
     checkArgument(caFile == null || url.startsWith("rediss:"), "ca_file needs a rediss:// url");
   }
 
-  public RedisConfig(String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile) {
+  public RedisConfig(
+      String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile) {
     this(url, pattern, snapshot, caFile, null, null);
   }
 

@@ -186,8 +186,10 @@ class PurgeTest extends CacheFixture {
     purge(on, snapshot, false);
   }
 
-  private static void purge(TestRedis on, Boolean snapshot, @Nullable Boolean appendOnly) throws IOException {
-    RedisConfig config = new RedisConfig(on.config().url(), on.config().pattern(), snapshot, null, appendOnly, null);
+  private static void purge(TestRedis on, Boolean snapshot, @Nullable Boolean appendOnly)
+      throws IOException {
+    RedisConfig config =
+        new RedisConfig(on.config().url(), on.config().pattern(), snapshot, null, appendOnly, null);
     try (RedisStore told = RedisStore.open(config, "cache-0", "test")) {
       told.engine().shutOutEarlierWriters();
       purge(told);

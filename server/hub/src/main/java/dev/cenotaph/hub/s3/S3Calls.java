@@ -106,7 +106,11 @@ final class S3Calls {
    * @param sizes of the objects whose newest version is among them, and is no delete marker
    * @param latest those that the server calls their object's newest
    */
-  record Versions(List<ObjectIdentifier> all, Map<String, Long> sizes, Set<ObjectIdentifier> latest, String next) {}
+  record Versions(
+      List<ObjectIdentifier> all,
+      Map<String, Long> sizes,
+      Set<ObjectIdentifier> latest,
+      String next) {}
 
   /** The newest version of an object. */
   record Head(ObjectIdentifier version, String tag, boolean placeholder, boolean archived) {
@@ -317,16 +321,14 @@ final class S3Calls {
 
   private ListObjectsV2Response list(String within, String prefix, ListObjectsV2Request.Builder ask)
       throws StoreFailure {
-    // SeaweedFS repeats the prefix with no encoding, and the library fails if it cannot decode that.
+    // SeaweedFS repeats the prefix with no encoding, and the library fails if it cannot decode
+    // that.
     if (!STRAY_PERCENT.matcher(prefix).find()) {
       ask.encodingType(EncodingType.URL);
     }
     ListObjectsV2Response page =
         call(
-            "ListObjectsV2",
-            () ->
-                reader.listObjectsV2(
-                    ask.bucket(bucket).prefix(prefix).build()));
+            "ListObjectsV2", () -> reader.listObjectsV2(ask.bucket(bucket).prefix(prefix).build()));
     if (page.isTruncated() == null
         || !page.contents().stream().allMatch(one -> one.key().startsWith(within))) {
       throw new StoreFailure("ListObjectsV2 ignored its prefix, or answered with no listing");
@@ -562,7 +564,8 @@ final class S3Calls {
   Optional<ObjectStore.Content> open(String key, String tag, @Nullable String range)
       throws StoreFailure {
     ResponseInputStream<GetObjectResponse> body =
-        get(key, () -> reader.getObject(ask -> ask.bucket(bucket).key(key).range(range))).orElse(null);
+        get(key, () -> reader.getObject(ask -> ask.bucket(bucket).key(key).range(range)))
+            .orElse(null);
     if (body == null) {
       return range == null ? Optional.empty() : open(key, tag, null);
     }
@@ -652,7 +655,11 @@ final class S3Calls {
   }
 
   /** The library's own messages can quote a key, so none is passed on. */
-  private static <T> Optional<T> unless(IntPredicate meansNothing, String name, Supplier<T> request, Predicate<SdkServiceException> mayStillRun)
+  private static <T> Optional<T> unless(
+      IntPredicate meansNothing,
+      String name,
+      Supplier<T> request,
+      Predicate<SdkServiceException> mayStillRun)
       throws StoreFailure {
     try {
       return Optional.of(request.get());

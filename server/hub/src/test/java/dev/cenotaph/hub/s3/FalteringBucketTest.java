@@ -82,7 +82,8 @@ class FalteringBucketTest extends BucketFixture {
     AtomicInteger looks = new AtomicInteger();
     replaced.put(LIST_VERSIONS, request -> answer(200, NO_VERSIONS));
     replaced.put(
-        "(GET|HEAD) .*" + SCAN, request -> looks.incrementAndGet() % 2 == 1 ? answer(404, "") : null);
+        "(GET|HEAD) .*" + SCAN,
+        request -> looks.incrementAndGet() % 2 == 1 ? answer(404, "") : null);
 
     assertThat(bucket.tag(first("ann"), "scan")).contains(tag);
     assertThat(bucket.names(first("ann"), "").items()).hasSize(2);
@@ -128,7 +129,8 @@ class FalteringBucketTest extends BucketFixture {
                   request.contentStreamProvider().orElseThrow().newStream().readAllBytes(), UTF_8);
           versions().stream()
               .filter(id -> asked.contains(id) && !id.equals(stuck))
-              .forEach(id -> server.raw.deleteObject(ask -> ask.bucket(name).key(SCAN).versionId(id)));
+              .forEach(
+                  id -> server.raw.deleteObject(ask -> ask.bucket(name).key(SCAN).versionId(id)));
           return answer(200, "<DeleteResult>" + error("InternalError") + "</DeleteResult>");
         });
 
@@ -148,7 +150,13 @@ class FalteringBucketTest extends BucketFixture {
     String page =
         "<Result><IsTruncated>true</IsTruncated><NextKeyMarker>%1$s</NextKeyMarker><NextVersionIdMarker>%2$s</NextVersionIdMarker><Version><Key>%1$s</Key><VersionId>%2$s</VersionId><IsLatest>true</IsLatest><Size>3</Size></Version></Result>"
             .formatted(SCAN, newest);
-    replaced.put(LIST_VERSIONS, request -> versions().contains(newest) && !request.httpRequest().rawQueryParameters().containsKey("key-marker") ? answer(200, page) : null);
+    replaced.put(
+        LIST_VERSIONS,
+        request ->
+            versions().contains(newest)
+                    && !request.httpRequest().rawQueryParameters().containsKey("key-marker")
+                ? answer(200, page)
+                : null);
     // SeaweedFS steps over the marker, where S3 would answer so.
     replaced.put("HEAD .*" + SCAN, request -> answer(404, ""));
 
