@@ -162,7 +162,7 @@ final class Account {
           offsets.put(
               partition,
               new OffsetAndMetadata(
-                  place.next, stretch.next.leaderEpoch(), place.receipt.toString()));
+                  place.next, stretch.next.leaderEpoch(), place.receipt.metadata()));
         });
     return offsets;
   }

@@ -87,6 +87,11 @@ public record Receipt(@Nullable Mark first, @Nullable Mark last, List<Jump> jump
     return new Receipt(first == null ? from : first, through, jumps);
   }
 
+  /** confluent-kafka reads a commit's metadata up to a zero, even past its end. */
+  String metadata() {
+    return this + "\0";
+  }
+
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder("cenotaph ");

@@ -309,7 +309,7 @@ class ConsoleAnswersTest extends ConsoleFixture {
   }
 
   private static String lines(String prefix, int count) {
-    return IntStream.range(0, count).mapToObj(i -> prefix + i).collect(Collectors.joining("\n"));
+    return IntStream.range(0, count).mapToObj(i -> prefix + i + "\n").collect(Collectors.joining());
   }
 
   /** Returns the id of the erasure, or of the held request. */
