@@ -43,8 +43,7 @@ class _Receipt(NamedTuple):
             jumps.append((was, to))
         if len(jumps) > _MOST_JUMPS:
             jumps[:2] = [(jumps[0][0], jumps[1][1])]
-        passed = self.last != "-" and int(self.last.split("@")[0]) < to
-        return _Receipt(self.first, self.last if passed else "-", tuple(jumps))
+        return _Receipt(self.first, self.last, tuple(jumps))
 
     def given(self, records: list[Message]) -> "_Receipt":
         if not records:
@@ -80,6 +79,7 @@ class Account:
         self._sought: dict[Partition, TopicPartition] = {}
         # Whether the consumer may have passed records that nobody has seen.
         self._blind = False
+        self._rebalanced = False
 
     def consume(self, most: int, timeout_s: float) -> list[Message]:
         """Unless `close` follows, `go_back` undoes it. That is tried again here."""
@@ -88,10 +88,12 @@ class Account:
         self._sought = {one: to for one, to in self._sought.items() if one not in self._before}
         # A signal or a callback that raises makes the client drop what it has gathered.
         self._blind = True
+        membership = self.consumer.consumer_group_metadata()
         polled: list[Message] = self.consumer.consume(most, timeout_s)
         firsts = {partition_of(one): one for one in reversed(polled) if not one.error()}
         self._owed = {partition: at(message) for partition, message in firsts.items()}
         self._blind = False
+        self._rebalanced = membership != self.consumer.consumer_group_metadata()
         return polled
 
     def positions(self) -> dict[Partition, TopicPartition]:
@@ -167,7 +169,9 @@ class Account:
         )
 
     def _stood(self, partition: Partition) -> bool:
-        """Whether this poll began where the last one ended."""
+        """Whether this poll began where the last one ended. A rebalance's callback may seek."""
+        if self._rebalanced:
+            return False
         place, before = self._judged.get(partition), self._before.get(partition)
         return place is not None and before is not None and before.offset == place.next
 

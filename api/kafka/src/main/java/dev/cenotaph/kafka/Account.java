@@ -64,11 +64,13 @@ final class Account {
   private final Consumer<?, ?> consumer;
   private final Kept kept;
   private final Map<TopicPartition, Long> before = new HashMap<>();
+  private final Optional<Integer> generation;
 
   /** It throws for as long as the consumer cannot go back to where a failed poll began. */
   Account(Consumer<?, ?> consumer) {
     this.consumer = consumer;
     kept = KEPT.computeIfAbsent(consumer, any -> new Kept());
+    generation = generation();
     goBack(Map.of());
     kept.given.keySet().retainAll(consumer.assignment());
     kept.judged.keySet().retainAll(kept.given.keySet());
@@ -213,10 +215,20 @@ final class Account {
     return place != null && (start == place.next || (start == place.next + 1 && stood(partition)));
   }
 
-  /** Whether this poll began where the last one ended. */
+  /** Whether this poll began where the last one ended. A rebalance's listener may seek. */
   private boolean stood(TopicPartition partition) {
     Place place = kept.judged.get(partition);
-    return place != null && place.next == before.getOrDefault(partition, -1L);
+    return place != null
+        && place.next == before.getOrDefault(partition, -1L)
+        && generation.equals(generation());
+  }
+
+  private Optional<Integer> generation() {
+    try {
+      return Optional.of(consumer.groupMetadata().generationId());
+    } catch (InvalidGroupIdException e) {
+      return Optional.empty();
+    }
   }
 
   private Place placeOf(TopicPartition partition) {

@@ -79,7 +79,7 @@ public record Receipt(@Nullable Mark first, @Nullable Mark last, List<Jump> jump
       Jump oldest = left.remove(0);
       left.set(0, new Jump(oldest.from, left.get(0).to));
     }
-    return new Receipt(first, last != null && last.offset < to ? last : null, left);
+    return new Receipt(first, last, left);
   }
 
   /** After the group has been given the records from one to another. */

@@ -22,11 +22,11 @@ final class Guards {
 
   /**
    * A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue. Its
-   * seed keeps it apart from an app's own lock on the same id.
+   * seed keeps it apart from an app's own lock on the same id. An empty id takes none.
    */
   private static final String SHARE_IN_POSTGRESQL =
       """
-      WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 6207))),
+      WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(nullif(?, ''), 6207))),
       held AS (SELECT generation, false AS alone FROM cenotaph_guard
         WHERE subject = ? AND EXISTS (TABLE turn) FOR SHARE),
       made AS (INSERT INTO cenotaph_guard SELECT ?, 1 FROM turn WHERE NOT EXISTS (TABLE held)
@@ -153,11 +153,15 @@ final class Guards {
     return lock(tx, subject);
   }
 
-  /** Keeps the guard as it is until the transaction ends. Other writers may do the same. */
-  Held share(Connection tx, String subject, Beside beside) throws SQLException {
+  /**
+   * Keeps the guard as it is until the transaction ends. Other writers may do the same.
+   *
+   * @param inTurn whether to queue behind a waiting sweep in PostgreSQL, which takes another lock
+   */
+  Held share(Connection tx, String subject, Beside beside, boolean inTurn) throws SQLException {
     if (dialect == Dialect.POSTGRESQL) {
       Database.RowReader<Held> held = row -> new Held(Standing.of(row), row.getBoolean(6));
-      return Database.query(tx, held, SHARE_IN_POSTGRESQL, subject, subject, subject).get(0);
+      return Database.query(tx, held, SHARE_IN_POSTGRESQL, inTurn ? subject : "", subject, subject).get(0);
     }
     boolean made = false;
     // Locking a missing guard locks its gap, in which two first writes would deadlock.
@@ -184,7 +188,7 @@ final class Guards {
    */
   @Nullable Standing latest(Connection tx, String subject) throws SQLException {
     if (!tx.isReadOnly()) {
-      return share(tx, subject, Beside.THE_LOCKED_EPOCH).now;
+      return share(tx, subject, Beside.THE_LOCKED_EPOCH, /* inTurn= */ true).now;
     }
     return dialect == Dialect.MYSQL
         ? Database.query(tx, Standing::of, LATEST_IN_MYSQL, subject).stream()

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores chores) {
   /** For one transaction. Each takes a place in PostgreSQL's table of locks, which is small. */
-  private static final int MOST_SHARED = 64;
+  private static final int MOST_IN_TURN = 64;
 
   static final String UNDATED =
       "The reopened subject has rows of unknown age. Once the store is fenced,"
@@ -34,18 +34,24 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
       "The reopened subject has kept rows from before its erasure, which would pass for new ones."
           + " Delete them, or give the person a new subject id";
 
+  enum Lock {
+    SHARED_IN_TURN,
+    SHARED,
+    OWN
+  }
+
   /**
    * A guard that a transaction has locked.
    *
-   * @param shared whether it was asked for as one that other writers may share
-   * @param alone whether they must wait
+   * @param lock how it was asked for
+   * @param alone whether other writers must wait
    * @param trust what the write was passed by, or null if the gate has passed it
    * @param tallied whether the subject's rows are to be counted after the write
    * @param unseen those of them that the transaction's snapshot lacks
    */
   record Hold(
       Claim claim,
-      boolean shared,
+      Lock lock,
       boolean alone,
       Guards.@Nullable Standing trust,
       boolean tallied,
@@ -56,7 +62,7 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
       }
       return new Hold(
           claim,
-          later.shared,
+          later.lock,
           alone || later.alone,
           later.trust,
           later.tallied,
@@ -96,15 +102,16 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
     Guards.Standing trust = passed == null ? local.trust() : null;
     long added = claims.stream().filter(one -> !earlier.containsKey(one.subject())).count();
     // A reopened subject's tally needs its writes one at a time.
-    boolean shared =
-        earlier.size() + added <= MOST_SHARED
-            && claims.stream().allMatch(one -> one.generation() == Claim.FIRST);
+    Lock lock =
+        claims.stream().anyMatch(one -> one.generation() != Claim.FIRST)
+            ? Lock.OWN
+            : earlier.size() + added <= MOST_IN_TURN ? Lock.SHARED_IN_TURN : Lock.SHARED;
     Guards.Beside beside = trust == null ? Guards.Beside.NOTHING : Guards.Beside.THE_LOCKED_EPOCH;
     Map<Claim, Long> found = new LinkedHashMap<>();
     Set<Claim> alone = new HashSet<>();
     boolean trusted = trust != null;
     for (Claim claim : claims) {
-      Guards.Held held = lock(tx, claim, shared, beside);
+      Guards.Held held = lock(tx, claim, lock, beside);
       found.put(claim, held.now().guard());
       if (held.alone()) {
         alone.add(claim);
@@ -135,7 +142,7 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
         rows.tally().drop(tx, claim);
       }
       holds.add(
-          new Hold(claim, shared, alone.contains(claim), trusted ? trust : null, tallied, unseen));
+          new Hold(claim, lock, alone.contains(claim), trusted ? trust : null, tallied, unseen));
     }
     return holds;
   }
@@ -148,7 +155,7 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
       Claim claim = hold.claim;
       Guards.Beside beside =
           hold.trust == null ? Guards.Beside.NOTHING : Guards.Beside.BOTH_NUMBERS;
-      Guards.Standing now = lock(tx, claim, hold.shared, beside).now();
+      Guards.Standing now = lock(tx, claim, hold.lock, beside).now();
       if (now.guard() > claim.generation()) {
         overtaken.put(claim, now.guard());
       } else if (now.guard() < claim.generation()) {
@@ -171,11 +178,11 @@ record Writes(Rows rows, Hubs hubs, LocalFence local, Refusals refusals, Chores 
     }
   }
 
-  private Guards.Held lock(Connection tx, Claim claim, boolean shared, Guards.Beside beside)
+  private Guards.Held lock(Connection tx, Claim claim, Lock lock, Guards.Beside beside)
       throws SQLException {
-    return shared
-        ? rows.guards().share(tx, claim.subject(), beside)
-        : rows.guards().own(tx, claim.subject(), beside);
+    return lock == Lock.OWN
+        ? rows.guards().own(tx, claim.subject(), beside)
+        : rows.guards().share(tx, claim.subject(), beside, lock == Lock.SHARED_IN_TURN);
   }
 
   /** Old rows may be this transaction's own, so they are never deleted in it. */

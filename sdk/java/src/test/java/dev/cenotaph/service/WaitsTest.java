@@ -2,6 +2,7 @@ package dev.cenotaph.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,6 +82,37 @@ class WaitsTest {
       String locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'";
       assertThat(number(tx, locks + " AND pid = pg_backend_pid()")).isEqualTo(64);
       assertThat(shop.erase(0, "customer-199")).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void twoLargeJobsShareAllTheirGuards(Server server) throws Exception {
+    try (OpenGate gate = new OpenGate();
+        Shop shop = new Shop(server, gate.port())) {
+      shop.turnLocal();
+      for (int customer = 0; customer < 70; customer++) {
+        shop.write("customer-" + customer, 1);
+      }
+      try (Connection one = shop.pool.getConnection();
+          Connection other = shop.pool.getConnection()) {
+        one.setAutoCommit(false);
+        other.setAutoCommit(false);
+        FencedTransaction upwards = shop.service.join(one);
+        FencedTransaction downwards = shop.service.join(other);
+
+        assertTimeoutPreemptively(
+            Duration.ofMinutes(2),
+            () -> {
+              for (int customer = 0; customer < 70; customer++) {
+                upwards.write("customer-" + customer, 1);
+                downwards.write("customer-" + (69 - customer), 1);
+              }
+            });
+
+        upwards.commit();
+        downwards.commit();
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,6 +34,23 @@ class OnlyCopysBackupsTest {
       Restore.newest(node.config(), "test");
       node.serve(NO_TRIMMING);
       assertThat(node.keysOf("ann")).isEqualTo(keys(0, 5));
+    }
+  }
+
+  @Test
+  void shareTheirFilesRatherThanTakeTheRoomThatWritesNeed(@TempDir Path dir) throws Exception {
+    try (var node = new TestNode(dir, StoreKind.KEY_VALUE)) {
+      node.replicas = List.of();
+      node.serve(NO_TRIMMING);
+      node.put("ann", 0, 5);
+      node.claimDisk(true);
+
+      node.store().backup().get();
+
+      assertThat(FileTrees.walk(node.layout().backups()))
+          .filteredOn(Files::isRegularFile)
+          .map(file -> (int) Files.getAttribute(file, "unix:nlink"))
+          .anyMatch(names -> names > 1);
     }
   }
 }

@@ -9,11 +9,15 @@ import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.kafka.KafkaGate;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,59 @@ class KafkaTrimmingTest extends KafkaFixture {
     assertThat(stage.workUntil(gate, first, "next")).startsWith("unread");
     stage.work("skipped");
     cluster.awaitComplete(id);
+  }
+
+  @Test
+  void soDoThoseThatAListenerSkipsInARebalance() throws Exception {
+    KafkaGate gate = stage.join("rejoined", 1, "rejoiners");
+    TopicPartition first = new TopicPartition("rejoined", 0);
+    stage.pause("rejoined");
+    stage.send("rejoined", 1, "read");
+    try (var consumer = stage.consumer(Map.of("group.id", "rejoiners"))) {
+      var skips = new AtomicBoolean();
+      consumer.subscribe(
+          List.of("rejoined"),
+          new ConsumerRebalanceListener() {
+            @Override
+            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
+
+            @Override
+            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+              if (skips.get()) {
+                consumer.seek(first, consumer.endOffsets(partitions).get(first) - 1);
+              }
+            }
+          });
+      stage.workUntil(gate, consumer, "read");
+      stage.send("rejoined", 1, "unread", "next");
+      skips.set(true);
+      consumer.enforceRebalance();
+      var polled = gate.poll(consumer, Duration.ofMinutes(1));
+      assertThat(polled.records()).map(job -> job.record().value()).containsExactly("next");
+      consumer.commitSync(polled.nextOffsets());
+    }
+    stage.command(0, "store", "resume", "rejoined");
+    stage.awaitPending(cluster.erase("next"), "rejoined", "waiting_for", "has skipped records");
+    assertThat(stage.raw("rejoined")).containsExactly("unread", "next");
+  }
+
+  @Test
+  void aWorkerThatGoesBackAndPausesHasSkippedNothing() throws Exception {
+    KafkaGate gate = stage.join("delayed", 1, GROUP);
+    TopicPartition first = new TopicPartition("delayed", 0);
+    stage.pause("delayed");
+    stage.send("delayed", 1, "done", "not-due");
+    try (var consumer = stage.consumer(Map.of("group.id", GROUP))) {
+      consumer.assign(List.of(first));
+      stage.workUntil(gate, consumer, "not-due");
+      consumer.seek(first, consumer.position(first) - 1);
+      consumer.pause(List.of(first));
+      var idle = gate.poll(consumer, POLL).nextOffsets();
+      assertThat(idle.get(first).metadata()).as("what confluent-kafka reads up to").endsWith("\0");
+      consumer.commitSync(idle);
+    }
+    stage.command(0, "store", "resume", "delayed");
+    soon().until(() -> stage.raw("delayed").equals(List.of("not-due")));
   }
 
   @Test

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How far each sequence has got that gives out subjects' ids, or keys which other tables join.
- * After a crash, a restore or a promotion it would give those out again, and a late write or a
+ * How far each sequence has got that gives out subjects' ids, keys which other tables join, or keys
+ * that are refused once they have been swept. After a crash, a restore or a promotion it would give those out again, and a late write or a
  * waiting erasure would reach the next holder. Any thread may call.
  */
 final class KnownKeys {
@@ -30,7 +30,11 @@ final class KnownKeys {
           SELECT a.relation, link ->> 'subject'
           UNION ALL SELECT CASE link ->> 'kind' WHEN 'PARENT' THEN to_regclass(link #>> '{via,table}') ELSE a.relation END,
             CASE link ->> 'kind' WHEN 'PARENT' THEN pair.value ELSE pair.key END
-          FROM jsonb_each_text(nullif(link #> '{via,on}', 'null')) pair) key (relation, name),
+          FROM jsonb_each_text(nullif(link #> '{via,on}', 'null')) pair
+          UNION ALL SELECT a.relation, attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+          WHERE conrelid = a.relation AND contype = 'p'
+            AND conrelid IN (SELECT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger WHERE tgname = '!cenotaph_swept_key')
+          ) key (relation, name),
         cenotaph.attached keyed, pg_attribute, pg_sequence
       WHERE keyed.relation = key.relation AND attrelid = key.relation AND attname = key.name::name
         AND seqrelid IN (

@@ -96,6 +96,26 @@ class FailoverTest extends AttachedBank {
   }
 
   @Test
+  void aRestoredSequenceGivesNoSweptKeyToANewRow() throws Exception {
+    add(
+        "CREATE TABLE bills (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, who text)",
+        "{\"name\": \"public.bills\", \"subject\": \"who\"}");
+    server.baseBackup();
+    long swept = number(app, "INSERT INTO bills (who) VALUES ('ann') RETURNING id");
+    open();
+    store.check();
+    erase("ann");
+
+    server.restoreBaseBackup(false);
+    goOnFrom(0);
+    open();
+    fence("ann", 2);
+
+    assertThat(number(connect("app"), "INSERT INTO bills DEFAULT VALUES RETURNING id"))
+        .isGreaterThan(swept);
+  }
+
+  @Test
   void aReopenedSubjectMayHaveTheirOwnSkippedId() throws Exception {
     addShop();
     erase("1");

@@ -83,12 +83,6 @@ public final class Backups implements BackupCatalog {
   private final SetAsideClock setAsideClock;
   private final LostLogs lostLogs;
 
-  private enum Use {
-    RESTORE,
-    RESTORE_ONLY_COPY,
-    SET_ASIDE
-  }
-
   /** Changes a copy of a backup's snapshot. */
   interface Edit {
     void apply(Path copy) throws IOException;
@@ -295,19 +289,19 @@ public final class Backups implements BackupCatalog {
    * @param applied how far the log had been applied before this call
    */
   public Backup take(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, Use.RESTORE);
+    return take(engine, applied, () -> {});
   }
 
   /**
    * The same for a shard's only copy. It shares no file with the data, so one bad block spares it.
    */
-  Backup takeApart(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, Use.RESTORE_ONLY_COPY);
+  Backup takeApart(JournaledEngine engine, LogMarker applied, DiskRoom room) throws IOException {
+    return take(engine, applied, () -> unshareDraft(room));
   }
 
   /** Takes a backup that is set aside from the start, so that it displaces no other. */
   public Backup takeAside(JournaledEngine engine, LogMarker applied) throws IOException {
-    return take(engine, applied, Use.SET_ASIDE);
+    return take(engine, applied, () -> markAside(draft()));
   }
 
   /** On the thread that prunes. */
@@ -366,7 +360,7 @@ public final class Backups implements BackupCatalog {
     markIn(folder).write(setAsideClock.latestMs());
   }
 
-  private Backup take(JournaledEngine engine, LogMarker applied, Use use) throws IOException {
+  private Backup take(JournaledEngine engine, LogMarker applied, Room.Writing finishDraft) throws IOException {
     Path folder = root.resolve(nameOf(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     String id = folder.getFileName().toString();
@@ -376,9 +370,6 @@ public final class Backups implements BackupCatalog {
     try (var unused = DiskBudget.node().dueIn(LONGEST_FLUSH)) {
       DurableFiles.createFolder(draft());
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
-      if (use == Use.RESTORE_ONLY_COPY) {
-        unshareDraft();
-      }
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
       FolderOwner.label(draft(), layout);
@@ -388,9 +379,7 @@ public final class Backups implements BackupCatalog {
           .through(applied.offset())
           .unnumbered()
           .write(new FolderDisk(draft()));
-      if (use == Use.SET_ASIDE) {
-        markAside(draft());
-      }
+      finishDraft.run();
       backup = publish(folder);
     } finally {
       Folders.delete(draft());
@@ -401,9 +390,9 @@ public final class Backups implements BackupCatalog {
   }
 
   /** Without a backup the log would grow until it filled the disk, so a shared one is better. */
-  private void unshareDraft() throws IOException {
+  private void unshareDraft(DiskRoom room) throws IOException {
     try {
-      DiskRoom.forWorkIn(root)
+      room.forLastingWorkIn(root)
           .use(
               Folders.bytes(draft()),
               "give a backup its own files",

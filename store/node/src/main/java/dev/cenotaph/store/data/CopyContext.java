@@ -145,7 +145,7 @@ public record CopyContext(
     }
     Backup taken =
         isOnlyCopy()
-            ? backups.takeApart(engine, applied.get())
+            ? backups.takeApart(engine, applied.get(), room)
             : backups.take(engine, applied.get());
     if (found != null) {
       taken.markDamaged();

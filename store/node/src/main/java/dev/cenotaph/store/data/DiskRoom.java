@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import com.google.common.math.LongMath;
 import dev.cenotaph.engines.Room;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
@@ -61,6 +62,11 @@ public final class DiskRoom {
   /** The room that background work may claim in a folder. It stops at the reserve. */
   public static Room forWorkIn(Path folder) {
     return new Room(() -> roomIn(folder));
+  }
+
+  /** The same for work that keeps its room. It leaves twice what the writes need to go on. */
+  Room forLastingWorkIn(Path folder) {
+    return new Room(() -> LongMath.saturatedSubtract(roomIn(folder), LongMath.saturatedMultiply(2, allOwedBytes.get())));
   }
 
   private boolean seemsFull(Path folder) {
