@@ -3,6 +3,7 @@ package dev.cenotaph.iceberg;
 import dev.cenotaph.hub.connector.Job;
 import dev.cenotaph.iceberg.files.Uncovered;
 import dev.cenotaph.iceberg.parquet.RawFile;
+import dev.cenotaph.iceberg.parquet.Room;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +31,7 @@ final class Count {
   final RowFences fences;
   final Map<Job.Owner, Long> found = new HashMap<>();
 
-  /** The tags, branches and staged writes that have such rows, and that no round changes. */
+  /** The {@link Pins} that have such rows. */
   final Set<String> holders = new TreeSet<>();
 
   private boolean whole = true;
@@ -99,7 +100,7 @@ final class Count {
               });
       missing = unread.stream().map(Map.Entry::getKey).collect(Collectors.toSet());
       if (missing.isEmpty()) {
-        Map<Long, String> pins = Expiry.pins(listing.metadata);
+        Map<Long, String> pins = Pins.of(listing.metadata);
         Snapshot main = listing.metadata.currentSnapshot();
         listing.holding(dirty).stream()
             .filter(one -> !one.equals(main) && pins.containsKey(one.snapshotId()))
@@ -124,8 +125,11 @@ final class Count {
         .anyMatch(id -> id != null && !snapshotsSeen.contains(id) && state.snapshot(id) == null);
   }
 
-  private Map<Job.Owner, Long> count(SealedTable table, ContentFile<?> file) throws IOException {
-    try (RawFile raw = Coverage.open(table, file)) {
+  @SuppressWarnings("try")
+  private Map<Job.Owner, Long> count(SealedTable table, ContentFile<?> file)
+      throws IOException, InterruptedException {
+    try (RawFile raw = Coverage.open(table, file);
+        Room room = raw.roomFor(table.columns())) {
       return file.content() == FileContent.DATA ? raw.count(table.columns(), fences) : Map.of();
     }
   }

@@ -17,7 +17,8 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 /**
  * Puts back the tags and branches that an expiry dropped. No commit can require that there is no
  * new reference, so a catalog drops one that is made while the expiry is on its way. The metadata
- * file before the expiry's has it, and its files stay until {@link Tidy} has run.
+ * file before the expiry's has it, and its files stay until {@link Tidy} has run. If that file has
+ * gone, they stay until the owners give them up.
  */
 final class DroppedRefs {
   /** A table property: the seal whose references were put back. Their owners may drop them anew. */
@@ -34,7 +35,7 @@ final class DroppedRefs {
     for (String file : MetadataFiles.before(state, table.io())) {
       Optional<TableMetadata> before = MetadataFiles.read(table.io(), file);
       if (before.isEmpty()) {
-        return;
+        break;
       }
       if (SealedTable.sealOf(before.get()) != table.identity.seal()) {
         putBack(table, before.get(), state);
@@ -42,6 +43,7 @@ final class DroppedRefs {
       }
       state = before.get();
     }
+    OtherStates.noteUncheckedExpiry(table);
   }
 
   private static void putBack(SealedTable table, TableMetadata before, TableMetadata expired)

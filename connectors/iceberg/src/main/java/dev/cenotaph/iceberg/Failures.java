@@ -3,6 +3,8 @@ package dev.cenotaph.iceberg;
 import com.google.common.base.Throwables;
 import dev.cenotaph.iceberg.files.TableFiles;
 import dev.cenotaph.iceberg.files.Uncovered;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
@@ -36,6 +38,21 @@ final class Failures {
             "the work failed with "
                 + Throwables.getRootCause(failure).getClass().getSimpleName()
                 + ". Check the table's files and the space for them. The hub's log says where");
+  }
+
+  /** Whether the catalog or the storage showed nothing, as opposed to something that is wrong. */
+  static boolean isOutage(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof RESTException
+                    || cause instanceof NoSuchTableException
+                    || cause instanceof NoSuchNamespaceException
+                    || cause instanceof CommitFailedException
+                    || cause instanceof CommitStateUnknownException
+                    || cause instanceof SdkException
+                    || cause instanceof SocketException
+                    || cause instanceof InterruptedIOException);
   }
 
   private static Optional<String> known(Throwable cause) {

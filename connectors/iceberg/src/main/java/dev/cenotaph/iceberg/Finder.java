@@ -2,6 +2,8 @@ package dev.cenotaph.iceberg;
 
 import dev.cenotaph.hub.connector.Fences;
 import dev.cenotaph.iceberg.parquet.DeadRows;
+import dev.cenotaph.iceberg.parquet.RawFile;
+import dev.cenotaph.iceberg.parquet.Room;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -34,11 +36,14 @@ final class Finder {
     return !dirty.getOrDefault(table.io().path(file.location()), true);
   }
 
-  BitSet deadIn(SealedTable table, DataFile file) throws IOException {
-    Coverage.open(table, file).close();
-    BitSet dead = rows(table).in(file);
-    dirty.put(table.io().path(file.location()), !dead.isEmpty());
-    return dead;
+  @SuppressWarnings("try")
+  BitSet deadIn(SealedTable table, DataFile file) throws IOException, InterruptedException {
+    try (RawFile raw = Coverage.open(table, file);
+        Room room = raw.roomFor(table.columns())) {
+      BitSet dead = rows(table).in(file);
+      dirty.put(table.io().path(file.location()), !dead.isEmpty());
+      return dead;
+    }
   }
 
   /** Those of a listing's files that have dead rows. One that has gone has none. */

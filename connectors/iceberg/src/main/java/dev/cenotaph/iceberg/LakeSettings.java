@@ -13,6 +13,9 @@ import dev.cenotaph.iceberg.files.Storage;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param warehouse for a catalog that has several
  * @param prefix of the routes, for a catalog that does not give its own
  * @param folder holds the tables, if they are not on S3
- * @param keepSnapshotsS how long a snapshot with erased rows outlives the rewrite
+ * @param keepSnapshotsS how long a snapshot with erased rows outlives the rewrite, if not for as
+ *     long as its table keeps snapshots
  */
 record LakeSettings(
     String catalog,
@@ -33,7 +37,7 @@ record LakeSettings(
     @Nullable String folder,
     Map<String, Columns> tables,
     Long roundEveryS,
-    Long keepSnapshotsS) {
+    @Nullable Long keepSnapshotsS) {
   private static final long LONGEST_S = 30 * 86_400;
   private static final int MOST_TABLES = 1000;
 
@@ -70,12 +74,22 @@ record LakeSettings(
                 "each table is like \"db.payments\": {\"subject\": \"customer\", \"generation\": \"generation\"}"));
     tables = ImmutableSortedMap.copyOf(tables);
     roundEveryS = requireNonNullElse(roundEveryS, 86_400L);
-    keepSnapshotsS = requireNonNullElse(keepSnapshotsS, 21_600L);
     checkArgument(
         roundEveryS >= 1 && roundEveryS <= LONGEST_S, "round_every_s must be 1 s to 30 days");
     checkArgument(
-        keepSnapshotsS >= 0 && keepSnapshotsS <= LONGEST_S,
+        keepSnapshotsS == null || (keepSnapshotsS >= 0 && keepSnapshotsS <= LONGEST_S),
         "keep_snapshots_s must be 0 s to 30 days");
+  }
+
+  long keepSnapshotsMs(TableMetadata table) {
+    if (keepSnapshotsS != null) {
+      return 1000 * keepSnapshotsS;
+    }
+    SnapshotRef main = table.ref(SnapshotRef.MAIN_BRANCH);
+    return main != null && main.maxSnapshotAgeMs() != null
+        ? main.maxSnapshotAgeMs()
+        : table.propertyAsLong(
+            TableProperties.MAX_SNAPSHOT_AGE_MS, TableProperties.MAX_SNAPSHOT_AGE_MS_DEFAULT);
   }
 
   Storage openStorage() {

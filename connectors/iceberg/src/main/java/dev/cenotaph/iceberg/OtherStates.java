@@ -39,7 +39,10 @@ final class OtherStates {
   static final String REFUSED = ".refused.avro";
 
   /** An empty file in the hubs' folder, named for the time of a state that lies elsewhere. */
-  private static final Pattern MOVE = Pattern.compile("moved-at-([0-9]{1,18})");
+  private static final String MOVE = "moved-at-";
+
+  /** The same, for an expiry whose state before can no longer be read. */
+  private static final String UNCHECKED = "expired-at-";
 
   private OtherStates() {}
 
@@ -57,9 +60,16 @@ final class OtherStates {
   /** Leaves word in a folder that the table went on elsewhere, where no listing would find it. */
   static void noteMove(TableMetadata state, TableFiles left) {
     note(
-        SealedTable.ownFolder(left, state.uuid()) + "/moved-at-" + state.lastUpdatedMillis(),
+        SealedTable.ownFolder(left, state.uuid()) + "/" + MOVE + state.lastUpdatedMillis(),
         state,
         left);
+  }
+
+  /** Leaves word that nothing shows which tags the seal's commit dropped. It outlasts the seal. */
+  static void noteUncheckedExpiry(SealedTable table) {
+    TableMetadata state = table.current();
+    long at = state.snapshot(table.identity.seal()).timestampMillis();
+    note(table.ownFolder() + "/" + UNCHECKED + at, state, table.io());
   }
 
   /** Leaves word that the catalog refused a hub's snapshot, in case it kept a metadata file. */
@@ -80,9 +90,10 @@ final class OtherStates {
     }
   }
 
-  private static long lastMove(SealedTable table) throws IOException {
+  private static long latest(String kind, SealedTable table) throws IOException {
+    Pattern name = Pattern.compile(kind + "([0-9]{1,18})");
     return table.io().list(table.ownFolder()).stream()
-        .map(path -> MOVE.matcher(TableFiles.nameOf(path)))
+        .map(path -> name.matcher(TableFiles.nameOf(path)))
         .filter(Matcher::matches)
         .mapToLong(note -> Long.parseLong(note.group(1)))
         .max()
@@ -103,7 +114,13 @@ final class OtherStates {
     if (abandoned == Long.MAX_VALUE) {
       return;
     }
-    long moved = lastMove(table);
+    long unchecked = latest(UNCHECKED, table);
+    if (unchecked > abandoned) {
+      throw new Tidy.Needed(
+          "its metadata file from before an expiry has gone, so a tag or branch that was made at that moment may have been dropped, and need files that are due to be deleted. If you miss none, set the table's property %s to %s"
+              .formatted(ABANDONED, unchecked));
+    }
+    long moved = latest(MOVE, table);
     if (moved > abandoned) {
       throw new Tidy.Needed(
           "its metadata once left its folder, and the states that lie elsewhere may need files that are due to be deleted. If a restore undid the move, put the newer state back. Otherwise give them up by setting the table's property %s to %s"

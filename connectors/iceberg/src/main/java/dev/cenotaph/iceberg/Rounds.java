@@ -1,5 +1,7 @@
 package dev.cenotaph.iceberg;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Stopwatch;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.hub.connector.Job;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One job: gives each table its turn, and reports on them all. A table that fails stops no other.
@@ -30,6 +33,7 @@ final class Rounds {
   private final List<TableWork> tables = new ArrayList<>();
   private final Map<String, Trouble> troubles = new TreeMap<>();
   private final Stopwatch sinceReport = Stopwatch.createStarted();
+  private @Nullable String leaveAwaits;
 
   Rounds(LakeSettings settings, Tables lake, Workers workers, Job job) {
     this.job = job;
@@ -66,6 +70,7 @@ final class Rounds {
   /** Returns how long nothing is due. */
   Duration turn() throws InterruptedException {
     long due = Long.MAX_VALUE;
+    leaveAwaits = null;
     for (TableWork table : tables) {
       due = Math.min(due, advance(table));
     }
@@ -75,7 +80,7 @@ final class Rounds {
                 Comparator.comparing((TableWork table) -> !table.isHeld())
                     .thenComparingLong(table -> table.clean().position()))
             .orElseThrow();
-    report(job.paused() ? "store resume" : slowest.waitingFor());
+    report(job.paused() ? "store resume" : requireNonNullElse(leaveAwaits, slowest.waitingFor()));
     return Duration.ofMillis(
         Math.max(
             0,
@@ -95,7 +100,8 @@ final class Rounds {
       long due = table.advance();
       troubles.remove(table.name);
       return due;
-    } catch (Shift.Paused paused) {
+    } catch (Job.NoLeave refused) {
+      leaveAwaits = refused.getMessage();
       return Long.MAX_VALUE;
     } catch (SealedTable.Moved moved) {
       // Most likely another hub is at work too, and one of the two will soon stop.
@@ -104,7 +110,9 @@ final class Rounds {
       if (!job.open()) {
         throw new InterruptedException();
       }
-      Job.Fault fault = new Job.Fault(table.name, Failures.explain(e), false);
+      // What was seen and cannot be judged takes confirmations back. An outage only delays them.
+      boolean unjudged = !table.isCounted() && !Failures.isOutage(e);
+      Job.Fault fault = new Job.Fault(table.name, Failures.explain(e), unjudged);
       if (trouble == null || !trouble.fault.equals(fault)) {
         Failures.log(job.name(), table.name, e);
       }

@@ -1,15 +1,19 @@
 package dev.cenotaph.iceberg;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.hub.connector.FencePoint;
+import dev.cenotaph.hub.connector.Job;
 import dev.cenotaph.iceberg.files.Uncovered;
 import dev.cenotaph.iceberg.parquet.OwnerColumns;
 import dev.cenotaph.protocol.Json;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     rows.
  * @param asked the requests for a round that this one answers, so that no restart loses one
  * @param cut once the rewrite is over, the table's last sequence number then
+ * @param store the one that runs the table's rounds. A seal of 0.6.0 has none.
+ * @param waits the rounds that have rewritten the table and are yet to expire, the oldest first
  */
 record Seal(
     Stage stage,
@@ -37,9 +43,12 @@ record Seal(
     long asked,
     long beganAtMs,
     long cut,
-    long rewrittenAtMs) {
+    long rewrittenAtMs,
+    @Nullable String store,
+    List<Wait> waits) {
   static final String BRANCH = "cenotaph";
   private static final String KEY = "cenotaph.seal";
+  private static final int MOST_WAITS = 64;
 
   enum Stage {
     REWRITING,
@@ -48,40 +57,87 @@ record Seal(
     FINISHED
   }
 
-  static Seal begin(
-      FencePoint fences,
-      FencePoint since,
-      LakeSettings.Columns names,
-      OwnerColumns columns,
-      long asked) {
+  /** A round between its rewrite and its expiry. Later rounds rewrite the table meanwhile. */
+  record Wait(String fences, long cut, long rewrittenAtMs) {
+    FencePoint point() {
+      return FencePoint.parse(fences).orElseThrow(Seal::foreign);
+    }
+  }
+
+  Seal {
+    // A seal of 0.6.0 has no list.
+    waits =
+        requireNonNullElse(
+            waits,
+            stage == Stage.WAITING ? List.of(new Wait(fences, cut, rewrittenAtMs)) : List.of());
+  }
+
+  static Seal begin(Job job, SealedTable table, FencePoint since) {
+    List<Wait> earlier =
+        table.seal().map(Seal::waits).orElse(List.of()).stream()
+            .filter(wait -> job.at(wait.point()).isPresent())
+            .toList();
+    // The request comes first, so that the fences include every erasure from before it.
+    long asked = job.roundsAsked();
     return new Seal(
         Stage.REWRITING,
-        fences.toString(),
+        job.horizon().point().toString(),
         since.toString(),
-        names,
-        columns,
+        table.names,
+        table.columns(),
         asked,
         System.currentTimeMillis(),
         0,
-        0);
+        0,
+        job.name(),
+        earlier);
   }
 
+  /** A round covers all that earlier ones do, so in a full list it takes the last one's place. */
   Seal waiting(TableMetadata table) {
-    return new Seal(
+    Wait own = new Wait(fences, table.lastSequenceNumber(), System.currentTimeMillis());
+    return at(
         Stage.WAITING,
-        fences,
+        own,
+        Stream.concat(waits.stream().limit(MOST_WAITS - 1), Stream.of(own)).toList());
+  }
+
+  /** For a rewrite that has left nothing to expire. */
+  Seal finished() {
+    return at(Stage.FINISHED, new Wait(fences, cut, rewrittenAtMs), List.of());
+  }
+
+  Seal finished(Wait over) {
+    return at(Stage.FINISHED, over, waits.subList(waits.lastIndexOf(over) + 1, waits.size()));
+  }
+
+  private Seal at(Stage next, Wait round, List<Wait> left) {
+    return new Seal(
+        next,
+        round.fences,
         since,
         names,
         columns,
         asked,
         beganAtMs,
-        table.lastSequenceNumber(),
-        System.currentTimeMillis());
+        round.cut,
+        round.rewrittenAtMs,
+        store,
+        left);
   }
 
-  Seal finished() {
-    return new Seal(
-        Stage.FINISHED, fences, since, names, columns, asked, beganAtMs, cut, rewrittenAtMs);
+  /** Whether snapshots are yet to expire for a round that has begun. */
+  boolean hasMoreToExpire() {
+    return stage != Stage.FINISHED || !waits.isEmpty();
+  }
+
+  /** Two stores would each begin a round over the other's, for ever. */
+  void requireOf(String name) {
+    if (store != null && !store.equals(name)) {
+      throw new Uncovered(
+          "the store %s runs its rounds, and a table can be in only one store. Take it out of one of them. If %s no longer has it, drop the table's branch %s"
+              .formatted(store, store, BRANCH));
+    }
   }
 
   FencePoint point() {

@@ -146,6 +146,17 @@ final class SealedTable implements TableOperations {
     adopt(send(required, next.changes()));
   }
 
+  /** Puts a snapshot on {@code main}, and fails unless its head is still this one. */
+  void commitOnto(Snapshot head, Snapshot next) {
+    TableMetadata base = current;
+    if (!head.equals(base.currentSnapshot())) {
+      throw new CommitFailedException("The head has moved");
+    }
+    commit(
+        base,
+        TableMetadata.buildFrom(base).setBranchSnapshot(next, SnapshotRef.MAIN_BRANCH).build());
+  }
+
   private TableMetadata send(List<UpdateRequirement> required, List<MetadataUpdate> updates) {
     try {
       return catalog.commit(name, required, updates);

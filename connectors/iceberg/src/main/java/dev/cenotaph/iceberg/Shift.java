@@ -15,18 +15,15 @@ import java.util.function.Consumer;
  * @param progress tells operators what erasures are waiting for
  */
 record Shift(Job job, Workers workers, Consumer<String> progress) {
-  /** An operator has paused the store's sweeps. The round goes on from its seal later. */
-  static final class Paused extends RuntimeException {
-    private static final long serialVersionUID = 1;
+  /** Comes between the plan for a change to a table and that change. It asks the authority. */
+  void requireLeave() throws InterruptedException {
+    job.requireLeave();
   }
 
-  /** Precedes each change to a table. */
-  void requireLeave() throws InterruptedException {
-    if (!job.open()) {
-      throw new InterruptedException();
-    }
+  /** Ends work that would get no leave. The round goes on from its seal later. */
+  void stopIfPaused() {
     if (job.paused()) {
-      throw new Paused();
+      throw new Job.NoLeave("store resume");
     }
   }
 

@@ -1,13 +1,17 @@
 package dev.cenotaph.iceberg;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.hub.connector.Fences;
 import dev.cenotaph.hub.connector.Job;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +32,17 @@ final class TableWork {
   private @Nullable Finder finder;
   private boolean owesCount = true;
 
-  /** Whether files that the last finished round took out of the table may still exist. */
+  /**
+   * Whether files that rounds took out of the table may still exist. Only the storage can deny it.
+   */
   private boolean owesTidy;
 
   /**
    * Why they do. Counts and rounds go on meanwhile, so that rows which come back are dealt with.
    */
-  private Tidy.@Nullable Needed needed;
+  private @Nullable RuntimeException needed;
+
+  private boolean counted;
 
   /** Whether a round has begun since the other tables last had their turn. */
   private boolean began;
@@ -57,6 +65,11 @@ final class TableWork {
     return count == null ? Map.of() : count.found;
   }
 
+  /** False if the last turn failed before it had counted every commit that it saw. */
+  boolean isCounted() {
+    return counted;
+  }
+
   boolean isHeld() {
     return count != null && (!count.holders.isEmpty() || count.fences.hasDoubted());
   }
@@ -68,12 +81,13 @@ final class TableWork {
     }
     return count == null || count.holders.isEmpty()
         ? waitingFor
-        : "%s, where %s holds erased rows. Drop or publish it, and run store round"
+        : "%s, where %s holds erased rows. If you no longer need that, drop or expire it, and run store round"
             .formatted(name, Ascii.truncate(String.join(" and ", count.holders), 200, "..."));
   }
 
   /** Does all that is due, and returns the time at which more is. */
   long advance() throws IOException, InterruptedException {
+    counted = false;
     SealedTable table = lake.watch(name);
     if (!table.identity.equals(known) || (count != null && count.isAhead(table))) {
       // It may be another table, or an older state of this one.
@@ -85,10 +99,11 @@ final class TableWork {
       needed = null;
     }
     while (true) {
+      Seal.of(table.current()).ifPresent(any -> any.requireOf(shift.job().name()));
       Seal seal = table.seal().orElse(null);
       Fences fences = seal == null ? null : shift.job().at(seal.point()).orElse(null);
       if (owesCount && seal != null && seal.stage() == Seal.Stage.FINISHED) {
-        shift.requireLeave();
+        // This only mends an expiry that had leave, so a pause does not hold it up.
         DroppedRefs.putBack(table);
       }
       look(table, seal != null && seal.stage() == Seal.Stage.FINISHED ? fences : null);
@@ -97,26 +112,25 @@ final class TableWork {
         table = begin(table);
       } else if (seal.stage() == Seal.Stage.REWRITING) {
         table = rewrite(table, seal, finder(table, fences));
-      } else if (seal.stage() == Seal.Stage.WAITING) {
-        long due = seal.rewrittenAtMs() + 1000 * settings.keepSnapshotsS();
-        if (now < due) {
-          return waitUntil(due, "the expiry of the old snapshots of " + name);
-        }
-        shift.requireLeave();
-        Expiry expiry = new Expiry(table, finder(table, fences), shift);
-        shift.requireLeave();
-        table = finished(expiry.run(seal));
       } else {
+        long keepMs = settings.keepSnapshotsMs(table.current());
+        Optional<Seal.Wait> over =
+            Streams.findLast(seal.waits().stream().filter(one -> endOf(one, keepMs) <= now));
         // A seal that lags the confirmations has been restored from a backup.
         boolean urgent =
             seal.asked() != shift.job().roundsAsked()
                 || seal.point().position() < shift.job().confirmed().point().position();
         long due = urgent ? now : seal.beganAtMs() + 1000 * settings.roundEveryS();
-        if (began || now < due) {
-          began = false;
+        if (over.isPresent()) {
+          table = expire(table, seal, over.get());
+        } else if (!began && now >= due) {
+          table = begin(table);
+        } else if (seal.waits().isEmpty()) {
           return waitUntil(due, "the next round");
+        } else {
+          long end = endOf(seal.waits().get(0), keepMs);
+          return Math.min(due, waitUntil(end, "the expiry of the old snapshots of " + name));
         }
-        table = begin(table);
       }
       known = table.identity;
     }
@@ -130,8 +144,8 @@ final class TableWork {
       throws IOException, InterruptedException {
     int before = count == null ? 0 : count.found.size();
     boolean afresh = owesCount;
+    counted = false;
     if (owesCount) {
-      shift.requireLeave();
       Fences fences = shift.job().confirmed();
       if (finished != null && finished.point().position() > fences.point().position()) {
         fences = finished;
@@ -139,7 +153,7 @@ final class TableWork {
       Count fresh = new Count(new RowFences(fences, guardedSince(table)));
       if (finished != null || fences.point().position() > 0) {
         fresh.catchUp(table, shift);
-        owesTidy |= finished != null;
+        owesTidy = true;
         count = fresh;
         table.refresh();
       }
@@ -153,26 +167,41 @@ final class TableWork {
         reportFinds.run();
       }
     }
-    // The count has shown that the table has all its files. In mid-round this would drop the lists
-    // of those that are still to expire.
-    if (owesTidy && finished != null) {
-      try {
-        Tidy.run(table, lake, shift);
-        owesTidy = false;
-        needed = null;
-      } catch (Tidy.Needed why) {
-        needed = why;
-      }
+    counted = true;
+    // The count has shown that the table has all its files.
+    if (owesTidy) {
+      tidy(table);
     }
+  }
+
+  private void tidy(SealedTable table) throws InterruptedException {
+    try {
+      Tidy.run(table, lake, shift);
+      owesTidy = false;
+      needed = null;
+    } catch (SealedTable.Moved | Job.NoLeave later) {
+      throw later;
+    } catch (IOException why) {
+      needed = new UncheckedIOException(why);
+    } catch (RuntimeException why) {
+      needed = why;
+    }
+  }
+
+  private static long endOf(Seal.Wait wait, long keepMs) {
+    return LongMath.saturatedAdd(wait.rewrittenAtMs(), keepMs);
+  }
+
+  private SealedTable expire(SealedTable table, Seal seal, Seal.Wait over)
+      throws IOException, InterruptedException {
+    shift.requireLeave();
+    Finder dead = finder(table, shift.job().at(over.point()).orElseThrow());
+    return finished(new Expiry(table, dead, shift).run(over.cut(), seal.finished(over)));
   }
 
   private SealedTable begin(SealedTable table) throws IOException, InterruptedException {
     shift.requireLeave();
-    long asked = shift.job().roundsAsked();
-    FencePoint since = guardedSince(table).point();
-    SealedTable moved =
-        table.move(
-            Seal.begin(shift.job().horizon().point(), since, table.names, table.columns(), asked));
+    SealedTable moved = table.move(Seal.begin(shift.job(), table, guardedSince(table).point()));
     began = true;
     finder = null;
     return moved;
@@ -189,7 +218,7 @@ final class TableWork {
   }
 
   private Finder finder(SealedTable table, Fences fences) {
-    if (finder == null) {
+    if (finder == null || !finder.fences.point().equals(fences.point())) {
       finder = new Finder(new RowFences(fences, guardedSince(table)));
     }
     return finder;
@@ -197,6 +226,7 @@ final class TableWork {
 
   private SealedTable rewrite(SealedTable table, Seal seal, Finder dead)
       throws IOException, InterruptedException {
+    shift.requireLeave();
     Rewrite rewrite = new Rewrite(table, dead, shift);
     rewrite.run();
     Expiry expiry = new Expiry(table, dead, shift);
@@ -205,6 +235,7 @@ final class TableWork {
       return finished(table.move(seal.finished()));
     }
     expiry.rememberFiles();
+    DeleteFiles.dropUnused(table, shift);
     rewrite.dropRemovedEntries();
     return table.move(seal.waiting(table.current()));
   }
@@ -216,6 +247,7 @@ final class TableWork {
   }
 
   private long waitUntil(long due, String what) {
+    began = false;
     if (needed != null) {
       throw needed;
     }

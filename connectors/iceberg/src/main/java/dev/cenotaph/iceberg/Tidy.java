@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
@@ -54,20 +55,30 @@ final class Tidy {
 
   /** Whether an expiry's files may be waiting to be deleted. */
   static boolean isScheduled(SealedTable table) throws IOException {
-    return table.io().list(table.ownFolder()).stream().anyMatch(path -> path.endsWith(SCHEDULE));
+    return table.io().list(table.ownFolder()).stream()
+        .anyMatch(
+            path -> path.endsWith(SCHEDULE) && !SealedTable.isUnderSealOf(table.current(), path));
+  }
+
+  /** Deletes copies that this hub wrote and never offered to a commit. */
+  static void discard(SealedTable table, Set<String> copies) throws IOException {
+    if (!copies.isEmpty()) {
+      table.io().delete(copies);
+    }
   }
 
   static void run(SealedTable table, Tables lake, Shift shift)
       throws IOException, InterruptedException {
     // These go last, so that a crash leaves no file that has lost its note.
     List<String> notes = new ArrayList<>();
+    Set<String> scheduled = new HashSet<>();
     Set<String> going = new HashSet<>();
     for (String path : table.io().list(table.ownFolder())) {
       if (OWN.matcher(TableFiles.nameOf(path)).matches()
           && !SealedTable.isUnderSealOf(table.current(), path)) {
         if (path.endsWith(SCHEDULE)) {
           notes.add(path);
-          going.addAll(read(table, path));
+          scheduled.addAll(read(table, path));
         } else if (path.endsWith(OtherStates.REFUSED)) {
           notes.add(path);
         } else {
@@ -76,10 +87,22 @@ final class Tidy {
       }
     }
     Listing listing = Listing.of(table, shift.workers());
+    going.addAll(scheduled);
     going.removeAll(listing.reachedFrom(listing.snapshots));
+    if (going.isEmpty() && (notes.isEmpty() || shift.job().paused())) {
+      return;
+    }
     if (!going.isEmpty()) {
+      shift.stopIfPaused();
       OtherStates.requireNoneNeeds(going, table, shift.workers());
       lake.requireNoneImported(going, table, shift.workers());
+    }
+    // The files of snapshots that are still to expire stay on a list.
+    scheduled.removeAll(going);
+    if (!scheduled.isEmpty() && table.seal().filter(Seal::hasMoreToExpire).isPresent()) {
+      scheduled.removeAll(
+          listing.reachedFrom(Stream.ofNullable(listing.metadata.currentSnapshot()).toList()));
+      schedule(table, scheduled);
     }
     shift.requireLeave();
     table.io().delete(going);

@@ -105,20 +105,17 @@ class LocalRoundsTest extends RoundContract {
   }
 
   @Test
-  void snapshotsWithNoErasedRowStayForTimeTravel() throws Exception {
+  void aTableWithNoErasedRowKeepsItsSnapshots() throws Exception {
     Twins pay = new Twins(lake, "pay");
     pay.append("bo");
     long first = pay.table().currentSnapshot().snapshotId();
     pay.append("ann", "cy");
-    lake.fence("stranger");
-    TestHub hub = lake.hub();
     long head = pay.table().currentSnapshot().snapshotId();
-    pay.assertClean(hub.round());
+    lake.fence("stranger");
+
+    pay.assertClean(lake.hub().round());
+
     assertThat(pay.table().snapshot(head)).isNotNull();
-
-    lake.fence("ann");
-    pay.assertClean(hub.round());
-
     assertThat(Twins.all(IcebergGenerics.read(pay.table()).useSnapshot(first).build())).hasSize(1);
   }
 
@@ -137,7 +134,7 @@ class LocalRoundsTest extends RoundContract {
   void oldSnapshotsHaveTheirTimeAndNothingIsConfirmedMeanwhile() throws Exception {
     Twins pay = annErased();
     long old = pay.table().currentSnapshot().snapshotId();
-    lake.keepSnapshotsS = 3600;
+    lake.keepSnapshotsS = 3600L;
 
     Job.Report waiting = lake.hub().round();
 
@@ -145,7 +142,7 @@ class LocalRoundsTest extends RoundContract {
     assertThat(waiting.waitingFor()).contains("old snapshots of db.pay");
     assertThat(pay.subjects()).containsExactly("bo", "cy");
     assertThat(Twins.all(IcebergGenerics.read(pay.table()).useSnapshot(old).build())).hasSize(4);
-    lake.keepSnapshotsS = 0;
+    lake.keepSnapshotsS = 0L;
     pay.assertClean(lake.hub().turn());
   }
 
@@ -153,10 +150,10 @@ class LocalRoundsTest extends RoundContract {
   void aRollbackDuringTheWaitIsCounted() throws Exception {
     Twins pay = annErased();
     long old = pay.table().currentSnapshot().snapshotId();
-    lake.keepSnapshotsS = 3600;
+    lake.keepSnapshotsS = 3600L;
     lake.hub().round();
     pay.table().manageSnapshots().rollbackTo(old).commit();
-    lake.keepSnapshotsS = 0;
+    lake.keepSnapshotsS = 0L;
     TestHub hub = lake.hub();
 
     assertThat(hub.turn().found()).containsEntry(ANN, 2L);

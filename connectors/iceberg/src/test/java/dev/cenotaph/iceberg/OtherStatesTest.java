@@ -3,6 +3,7 @@ package dev.cenotaph.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.hub.connector.Job;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -367,6 +369,17 @@ class OtherStatesTest {
     lake.catalog.pointers.putAll(older);
 
     assertARoundCleans();
+  }
+
+  @Test
+  void aMoveThatNoHubSawKeepsTheFilesThatItShares() throws Exception {
+    List<String> shared = pay.filesWith("cy");
+
+    tryACatalogFromBeforeAMoveTo("file:" + folder.resolve("elsewhere"));
+
+    assertThat(shared).isNotEmpty();
+    KnownBug.expectedToFail(
+        "L1", () -> assertThat(shared).allMatch(file -> lake.io.newInputFile(file).exists()));
   }
 
   @ParameterizedTest

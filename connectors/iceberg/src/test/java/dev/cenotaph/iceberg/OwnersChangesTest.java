@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.hub.connector.Job;
 import java.io.IOException;
@@ -125,7 +126,7 @@ class OwnersChangesTest {
     lake.hub().round();
     var older = Map.copyOf(lake.catalog.pointers);
     lake.fence("ann");
-    lake.keepSnapshotsS = 3600;
+    lake.keepSnapshotsS = 3600L;
     TestHub hub = lake.hub();
     hub.round();
     var newer = Map.copyOf(lake.catalog.pointers);
@@ -135,7 +136,7 @@ class OwnersChangesTest {
     lake.catalog.pointers.putAll(newer);
 
     pay.assertNoLoss();
-    lake.keepSnapshotsS = 0;
+    lake.keepSnapshotsS = 0L;
     pay.assertClean(lake.hub().turn());
     assertThat(pay.filesWith("ann")).isEmpty();
   }
@@ -150,9 +151,9 @@ class OwnersChangesTest {
     pay.append("ed", "fay");
     lake.fence("ann");
     if (inARound) {
-      lake.keepSnapshotsS = 3600;
+      lake.keepSnapshotsS = 3600L;
       lake.hub().round();
-      lake.keepSnapshotsS = 0;
+      lake.keepSnapshotsS = 0L;
     }
     long newest = pay.table().currentSnapshot().snapshotId();
     var newer = Map.copyOf(lake.catalog.pointers);
@@ -212,12 +213,12 @@ class OwnersChangesTest {
     lake.fence("stranger");
     lake.hub().round();
     lake.fence("ann");
-    lake.keepSnapshotsS = 3600;
+    lake.keepSnapshotsS = 3600L;
     lake.hub().round();
     // A hub that takes over meanwhile must not forget them.
     lake.hub().turn();
     pay.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).cleanExpiredFiles(false).commit();
-    lake.keepSnapshotsS = 0;
+    lake.keepSnapshotsS = 0L;
 
     pay.assertClean(lake.hub().turn());
 
@@ -341,15 +342,29 @@ class OwnersChangesTest {
     assertThat(pay.filesWith("ann")).isEmpty();
   }
 
+  @Test
+  void aTableOfAnotherCatalogKeepsTheFilesThatItImported(@TempDir Path far) throws Exception {
+    try (TestCatalog other = new TestCatalog("file:" + far, lake.io)) {
+      var imported = Twins.all(importInto(other, "db.copy").newScan().planFiles());
+      lake.fence("ann");
+
+      lake.hub().round();
+
+      KnownBug.expectedToFail(
+          "L2",
+          () -> assertThat(imported).allMatch(task -> lake.io.newInputFile(task.file()).exists()));
+    }
+  }
+
   /** The hub that expires it may stop as its commit lands, and leave the rest to another. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTagThatIsMadeAsItsSnapshotExpiresKeepsItsRows(boolean hubStops) throws Exception {
     long old = pay.table().currentSnapshot().snapshotId();
     lake.fence("ann");
-    lake.keepSnapshotsS = 3600;
+    lake.keepSnapshotsS = 3600L;
     lake.hub().round();
-    lake.keepSnapshotsS = 0;
+    lake.keepSnapshotsS = 0L;
     TestHub first = lake.hub();
     lake.catalog.beforeSwap.set(
         () -> {

@@ -74,13 +74,13 @@ class RestoredCatalogTest {
   void aRestoreThatUndidAnImportHasAWayOn() throws Exception {
     var older = Map.copyOf(lake.catalog.pointers);
     // A round begins, and so gives that state a seal under which no file is due to go.
-    lake.keepSnapshotsS = 3600;
+    lake.keepSnapshotsS = 3600L;
     lake.hub().round();
     var imported = pay.table().newAppend();
     Twins.write(pay.twin(), pay.rows("ed")).forEach(imported::appendFile);
     imported.commit();
     lake.catalog.pointers.putAll(older);
-    lake.keepSnapshotsS = 0;
+    lake.keepSnapshotsS = 0L;
 
     pay.giveUpAsAdvised(lake.hub().round());
 

@@ -55,9 +55,7 @@ class RoundBenchmark {
           Fences fences = lake.fences();
           Shift shift = new Shift(lake.hub(), workers, progress -> {});
           SealedTable sealed = tables.load(pay.name);
-          SealedTable begun =
-              sealed.move(
-                  Seal.begin(fences.point(), fences.point(), sealed.names, sealed.columns(), 0));
+          SealedTable begun = sealed.move(Seal.begin(shift.job(), sealed, fences.point()));
           time(
               "finding and rewriting",
               megabytes,

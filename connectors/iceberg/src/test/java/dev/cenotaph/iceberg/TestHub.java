@@ -16,6 +16,11 @@ final class TestHub implements Job, AutoCloseable {
   volatile boolean open = true;
   volatile boolean paused;
   volatile Report report;
+
+  /** How many more times the authority answers. */
+  int leaves = Integer.MAX_VALUE;
+
+  String name = "lake";
   final Set<Owner> everFound = new HashSet<>();
   private final TestLake lake;
   private final Tables tables;
@@ -89,6 +94,9 @@ final class TestHub implements Job, AutoCloseable {
     if (paused) {
       throw new NoLeave("store resume");
     }
+    if (leaves-- <= 0) {
+      throw new NoLeave("the hub to reach the authority");
+    }
   }
 
   @Override
@@ -98,7 +106,7 @@ final class TestHub implements Job, AutoCloseable {
 
   @Override
   public String name() {
-    return "lake";
+    return name;
   }
 
   @Override

@@ -40,7 +40,7 @@ final class TestLake implements AutoCloseable {
   final AtomicInteger confirmed = new AtomicInteger();
   final Map<String, LakeSettings.Columns> covered = new HashMap<>();
   Set<String> calledOld = Set.of();
-  long keepSnapshotsS;
+  Long keepSnapshotsS = 0L;
   private final S3Access s3;
   private final String folder;
   private final Closer hubs = Closer.create();

@@ -15,7 +15,9 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.schema.MessageType;
 
 /** Finds the rows that a copy leaves out, with Iceberg's reader, as a query would see them. */
@@ -63,10 +65,15 @@ public final class DeadRows {
   }
 
   /** The positions that the table's own deletes hide. No delete would apply to a copy. */
-  public BitSet hiddenIn(DataFile file, List<DeleteFile> deletes) throws IOException {
+  @SuppressWarnings("try")
+  public BitSet hiddenIn(DataFile file, List<DeleteFile> deletes)
+      throws IOException, InterruptedException {
     BitSet hidden = new BitSet();
     for (DeleteFile delete : deletes) {
-      try (CloseableIterable<Record> rows = read(io.newInputFile(delete), POSITIONS)) {
+      InputFile input = io.newInputFile(delete);
+      try (ParquetFileReader footer = ParquetFiles.open(input);
+          Room room = Room.toRead(input, footer, TypeUtil.getProjectedIds(POSITIONS));
+          CloseableIterable<Record> rows = read(input, POSITIONS)) {
         for (Record row : rows) {
           long position = row.get(1, Long.class);
           if (file.location().equals(row.get(0)) && position < file.recordCount()) {

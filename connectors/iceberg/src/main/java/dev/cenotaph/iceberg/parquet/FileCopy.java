@@ -6,15 +6,12 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
@@ -46,52 +43,42 @@ public final class FileCopy {
   /** What a manifest says of the copy. */
   public record Written(long bytes, Metrics metrics, List<Long> splits) {}
 
-  private static final int HEAP_MIB = (int) ((Runtime.getRuntime().maxMemory() / 3) >> 20);
-
-  /** All the copies of this process share a third of its heap. */
-  private static final Semaphore MEMORY = new Semaphore(HEAP_MIB, /* fair= */ true);
-
-  /** For pages, dictionaries and an upload's part. */
-  private static final int FIXED_MIB = 20;
+  private static final int ROWS_BETWEEN_CHECKS = 64;
 
   private final ParquetFileReader in;
   private final MessageType schema;
   private final BitSet dropped;
+  private final Room room;
   private final CodecFactory codecs =
       new CodecFactory(new PlainParquetConfiguration(), ParquetProperties.DEFAULT_PAGE_SIZE);
 
   /** By field id, for each column of floats. */
   private final Map<Integer, Long> nans = new HashMap<>();
 
-  private FileCopy(ParquetFileReader in, BitSet dropped) {
+  private FileCopy(ParquetFileReader in, BitSet dropped, Room room) {
+    this.room = room;
     this.in = in;
     this.dropped = dropped;
     schema = in.getFileMetaData().getSchema();
   }
 
   /** At least one row must be left. */
-  public static Written without(BitSet dropped, InputFile from, OutputFile to, MetricsConfig config)
+  public static Written without(
+      BitSet dropped, InputFile from, OutputFile to, Schema table, MetricsConfig config)
       throws IOException, InterruptedException {
-    try (ParquetFileReader in = ParquetFiles.open(from)) {
-      long largest =
-          in.getRowGroups().stream()
-              .flatMap(group -> group.getColumns().stream())
-              .mapToLong(ColumnChunkMetaData::getTotalSize)
-              .max()
-              .orElse(0);
-      int mib = (int) Math.min(HEAP_MIB, FIXED_MIB + ((5 * largest / 2) >> 20));
-      FileCopy copy = new FileCopy(in, dropped);
-      MEMORY.acquire(mib);
+    try (ParquetFileReader in = ParquetFiles.open(from);
+        Room room = Room.toCopy(from, in)) {
+      FileCopy copy = new FileCopy(in, dropped, room);
       try (PositionOutputStream out = to.create()) {
-        return copy.write(out, config);
+        return copy.write(out, table, config);
       } finally {
-        MEMORY.release(mib);
         copy.codecs.release();
       }
     }
   }
 
-  private Written write(PositionOutputStream stream, MetricsConfig config) throws IOException {
+  private Written write(PositionOutputStream stream, Schema table, MetricsConfig config)
+      throws IOException {
     ParquetFileWriter out =
         new ParquetFileWriter(
             ParquetFiles.into(stream),
@@ -122,7 +109,7 @@ public final class FileCopy {
     out.end(in.getFileMetaData().getKeyValueMetaData());
     return new Written(
         stream.getPos(),
-        withNans(ParquetUtil.footerMetrics(out.getFooter(), Stream.empty(), config)),
+        CopyMetrics.of(out.getFooter(), nans, table, config),
         ParquetUtil.getSplitOffsets(out.getFooter()));
   }
 
@@ -135,6 +122,8 @@ public final class FileCopy {
         ParquetProperties.builder()
             .withDictionaryEncoding(chunk.hasDictionaryPage())
             .withBloomFilterEnabled(chunk.getBloomFilterOffset() > 0)
+            // One row may be as large as a page.
+            .withMinRowCountForPageSizeCheck(1)
             .withAdaptiveBloomFilterEnabled(true)
             .build();
     try (var pages =
@@ -165,6 +154,9 @@ public final class FileCopy {
         } while (--left > 0 && reader.getCurrentRepetitionLevel() > 0);
         if (kept) {
           store.endRecord();
+        }
+        if (row % ROWS_BETWEEN_CHECKS == 0) {
+          room.coverOutput(store.getAllocatedSize());
         }
       }
       checkState(left == 0, "A column has more rows than its row group");
@@ -206,18 +198,5 @@ public final class FileCopy {
       }
     }
     return false;
-  }
-
-  /** Parquet's bounds are unsound for a column with a NaN, and a query would skip its rows. */
-  private Metrics withNans(Metrics footer) {
-    Set<Integer> unsound = new HashSet<>(Maps.filterValues(nans, count -> count > 0).keySet());
-    return new Metrics(
-        footer.recordCount(),
-        footer.columnSizes(),
-        footer.valueCounts(),
-        footer.nullValueCounts(),
-        Map.copyOf(Maps.filterKeys(nans, footer.valueCounts()::containsKey)),
-        Map.copyOf(Maps.filterKeys(footer.lowerBounds(), id -> !unsound.contains(id))),
-        Map.copyOf(Maps.filterKeys(footer.upperBounds(), id -> !unsound.contains(id))));
   }
 }

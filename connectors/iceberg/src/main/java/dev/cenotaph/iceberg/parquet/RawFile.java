@@ -37,11 +37,13 @@ public final class RawFile implements Closeable {
           CompressionCodecName.ZSTD,
           CompressionCodecName.LZ4_RAW);
 
+  private final InputFile input;
   private final String location;
   private final ParquetFileReader file;
   private final MessageType schema;
 
   public RawFile(InputFile input) throws IOException {
+    this.input = input;
     location = input.location();
     file = ParquetFiles.open(input);
     schema = file.getFileMetaData().getSchema();
@@ -82,6 +84,11 @@ public final class RawFile implements Closeable {
         }
       }
     }
+  }
+
+  /** Claims the memory that either reader needs for the two columns. */
+  public Room roomFor(OwnerColumns columns) throws IOException, InterruptedException {
+    return Room.toRead(input, file, Set.of(columns.subject(), columns.generation()));
   }
 
   /** The rows that are dead or disputed, in a file that {@link #requireData} has passed. */
