@@ -20,6 +20,12 @@ record Shift(Job job, Workers workers, Consumer<String> progress) {
     job.requireLeave();
   }
 
+  void requireOpen() throws InterruptedException {
+    if (!job.open()) {
+      throw new InterruptedException();
+    }
+  }
+
   /** Ends work that would get no leave. The round goes on from its seal later. */
   void stopIfPaused() {
     if (job.paused()) {
@@ -49,9 +55,7 @@ record Shift(Job job, Workers workers, Consumer<String> progress) {
           }
         },
         (file, result) -> {
-          if (!job.open()) {
-            throw new InterruptedException();
-          }
+          requireOpen();
           if (result.isPresent()) {
             taker.take(file, result.get());
           } else {

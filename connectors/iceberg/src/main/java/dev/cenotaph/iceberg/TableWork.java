@@ -103,6 +103,7 @@ final class TableWork {
       Seal seal = table.seal().orElse(null);
       Fences fences = seal == null ? null : shift.job().at(seal.point()).orElse(null);
       if (owesCount && seal != null && seal.stage() == Seal.Stage.FINISHED) {
+        shift.requireOpen();
         // This only mends an expiry that had leave, so a pause does not hold it up.
         DroppedRefs.putBack(table);
       }
@@ -126,8 +127,10 @@ final class TableWork {
         } else if (!began && now >= due) {
           table = begin(table);
         } else if (seal.waits().isEmpty()) {
+          began = false;
           return waitUntil(due, "the next round");
         } else {
+          began &= now < due;
           long end = endOf(seal.waits().get(0), keepMs);
           return Math.min(due, waitUntil(end, "the expiry of the old snapshots of " + name));
         }
@@ -247,7 +250,6 @@ final class TableWork {
   }
 
   private long waitUntil(long due, String what) {
-    began = false;
     if (needed != null) {
       throw needed;
     }

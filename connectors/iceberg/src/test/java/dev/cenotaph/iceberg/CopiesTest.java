@@ -103,7 +103,7 @@ class CopiesTest {
   }
 
   @Test
-  void aCopyOfAnOrdinaryFileHasBoundsForTheSameColumns() throws Exception {
+  void aCopyOfAnOrdinaryFileHasBounds() throws Exception {
     pay.append("ed", "fay", "ann", "gus");
     lake.fence("ann");
 
@@ -113,7 +113,7 @@ class CopiesTest {
         .filteredOn(task -> task.file().location().contains("/cenotaph-"))
         .hasSize(2)
         .allSatisfy(
-            task -> assertThat(task.file().lowerBounds()).containsKeys(1, 2, 4, 5, 6, 7, 8, 12));
+            task -> assertThat(task.file().lowerBounds()).containsKeys(1, 2, 4, 5, 6, 7, 8));
   }
 
   @Test

@@ -97,7 +97,7 @@ class UncountedTest {
     assertThat(hub.round().faults()).singleElement().asString().contains("has imported");
     lake.keepSnapshotsS = 3600L;
     lake.fence("bo");
-    hub.round();
+    lake.hub().round();
 
     Job.Report report = lake.hub().turn();
 

@@ -21,7 +21,6 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotati
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
@@ -98,7 +97,6 @@ final class CopyMetrics {
         ? stored.getPrimitiveTypeName() != PrimitiveType.PrimitiveTypeName.INT96
         : meaning instanceof StringLogicalTypeAnnotation
             || meaning instanceof DateLogicalTypeAnnotation
-            || meaning instanceof DecimalLogicalTypeAnnotation
-            || meaning instanceof UUIDLogicalTypeAnnotation;
+            || meaning instanceof DecimalLogicalTypeAnnotation;
   }
 }
