@@ -46,7 +46,8 @@ public interface PrimaryLink {
 
   /**
    * Fetches a backup that goes further than the position. It must be sound, unless it replaces no
-   * rows or the listener {@link SeedListener#takesDamaged}. It may hold up the loop meanwhile.
+   * rows and comes from an only copy, or the listener {@link SeedListener#takesDamaged}. It may
+   * hold up the loop meanwhile.
    */
   void seed(LogMarker from, SeedListener listener);
 

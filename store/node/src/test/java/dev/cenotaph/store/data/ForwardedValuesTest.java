@@ -42,6 +42,7 @@ class ForwardedValuesTest {
     staging =
         new Staging(
             dir,
+            new DiskRoom(),
             new Ticker() {
               @Override
               public long read() {
