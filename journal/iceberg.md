@@ -8,7 +8,7 @@ so a bug loses live data. The design therefore has two aims: never lose a live r
 ## Two rules for safety
 
 1. **Every file that a hub writes is named for the seal, and every commit requires that seal.** The seal is an empty snapshot at the head of the branch `cenotaph`. Once it has moved, such a file is in the table or never will be.
-2. **Only `Tidy` deletes**, and only when a round has finished, and only files from under another seal that no snapshot has. It deletes none while [another state of the table](bugs/iceberg-3-failed-commit-or-restore.md) or [another table](bugs/iceberg-2-files-that-others-need.md) needs any.
+2. **Only `Tidy` deletes**, and only files from under another seal that no snapshot has, or copies that no commit ever named. It deletes none while [another state of the table](bugs/iceberg-3-failed-commit-or-restore.md) or [another table](bugs/iceberg-2-files-that-others-need.md) needs any.
 
 A crash, a paused hub, a second hub and a lost answer then need no code of their own. The list of expired files is one more such file, so it needs no pointer from the seal.
 A commit proxy can use the same seal: it adds the same requirement to other writers' commits.
@@ -20,7 +20,7 @@ A commit proxy can use the same seal: it adds the same requirement to other writ
 | Our own small S3 layer | `S3FileIO` stages each file on the hub's disk, where a crash leaves people's rows. Iceberg's local output does not sync, and the originals are deleted afterwards. |
 | A seal is no evidence. Each job counts the whole table before it reports. | Trusting a finished seal saves a count at each takeover. But a restored seal would then confirm again what had lapsed. A count costs a thirteenth of a rewrite. |
 | New files are counted every 5 s. | The first design found a late job's rows only in the next round, a day later. |
-| Only snapshots with dead rows expire. | The first design expired every older snapshot in each round, even in a table that had no erased row. |
+| Only a table with dead rows has [snapshots expired](iceberg-history.md). | The first design expired every older snapshot in each round, even in a table that had no erased row. |
 | The seal holds the two columns' field ids. | If `generation` is dropped and added again, a reopened subject's rows read as null, and would be deleted. |
 | Progress in a branch | Table properties would not raise the sequence number, and so would fail no PyIceberg append. But no commit can require a property. |
 

@@ -270,6 +270,9 @@ class HistoryTest {
     assertThat(report.faults()).singleElement().asString().contains("a tag or branch");
     assertThat(pay.filesWith("ann")).anyMatch(file -> file.endsWith(".parquet"));
     pay.giveUpAsAdvised(report);
+    assertThat(lake.hub().round().faults()).noneMatch(one -> one.detail().contains("a tag"));
+    // The catalog has also kept the file of its own first try at the expiry.
+    pay.table().updateProperties().set("cenotaph.abandoned-until-ms", "" + Long.MAX_VALUE).commit();
     pay.assertClean(lake.hub().round());
     assertThat(pay.filesWith("ann")).isEmpty();
   }
