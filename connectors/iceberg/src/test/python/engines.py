@@ -5,6 +5,7 @@ that round have ended. It then reads a line when the round is over.
 """
 
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -14,6 +15,7 @@ os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
 import pyarrow as pa
 from pyiceberg.catalog.rest import RestCatalog
 from pyspark.sql import SparkSession
+from pyspark.sql.functions import lit
 
 settings = {
     "spark.driver.extraClassPath": ":".join(map(str, Path(jars).glob("*spark-runtime*.jar"))),
@@ -57,9 +59,10 @@ def start_round(*subjects):
     print("round", *subjects, flush=True)
 
 
-def finish_round():
+def finish_round(then=lambda: None):
     print("written", flush=True)
     assert input() == "clean"
+    then()
     live = "customer NOT IN (" + ", ".join(f"'{subject}'" for subject in erased) + ")"
     # The conditions make each engine prune files and row groups by the copies' statistics.
     for where in (
@@ -117,4 +120,28 @@ for name in TABLES:
     catalog.load_table(name).delete("customer = 'cus-8'")
 start_round("cus-5", "cus-8")
 finish_round()
+
+
+# Streams die between the table's commit and their own, and start again after a round.
+def stream_into_both():
+    for name in TABLES:
+        source = spark.readStream.schema("id long, customer string").json(f"file:{folder}/inbox")
+        rows = source.select(
+            *(
+                column.name if column.name in source.columns else lit(None).cast(column.dataType)
+                for column in columns
+            )
+        ).toDF(*columns.names)
+        sink = rows.writeStream.option("checkpointLocation", f"file:{folder}/{name}.stream")
+        sink.trigger(availableNow=True).toTable(name).awaitTermination()
+
+
+columns = spark.table("db.pay").schema
+Path(folder, "inbox").mkdir()
+Path(folder, "inbox/batch.json").write_text('{"id": 30000, "customer": "cus-9"}')
+stream_into_both()
+for name in TABLES:
+    shutil.rmtree(Path(folder, f"{name}.stream/commits"))
+start_round("cus-6")
+finish_round(then=stream_into_both)
 spark.stop()

@@ -131,9 +131,10 @@ final class Rounds {
   }
 
   private void report(String waitingFor) {
+    // An old count must not answer a recheck or a reopening.
     FencePoint clean =
         tables.stream()
-            .map(TableWork::clean)
+            .map(table -> troubles.containsKey(table.name) ? FencePoint.START : table.clean())
             .min(Comparator.comparingLong(FencePoint::position))
             .orElseThrow();
     Map<Job.Owner, Long> found = new HashMap<>();

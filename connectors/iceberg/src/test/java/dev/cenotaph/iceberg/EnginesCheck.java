@@ -52,7 +52,7 @@ class EnginesCheck {
           }
         }
         assertThat(engines.waitFor()).as(Files.readString(log)).isZero();
-        assertThat(lake.log).hasSize(6);
+        assertThat(lake.log).hasSize(7);
       } finally {
         engines.descendants().forEach(ProcessHandle::destroyForcibly);
         engines.destroyForcibly();

@@ -71,6 +71,7 @@ class UncountedTest {
         };
 
     assertThat(hub.turn().faults()).singleElement().matches(one -> !one.mayHoldErasedRows());
+    assertThat(hub.report.clean()).as("what a recheck goes by").isEqualTo(FencePoint.START);
   }
 
   @Test
