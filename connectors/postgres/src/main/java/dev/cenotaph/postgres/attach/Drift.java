@@ -9,6 +9,7 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.FenceScript;
 import dev.cenotaph.postgres.fence.SharedScripts;
 import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.online.Session;
@@ -41,6 +42,13 @@ public final class Drift {
     return faults;
   }
 
+  /** Those faults, and all the store's others that the catalogue shows. */
+  public static List<StoreFault> withAllOthers(Sql sql, PostgresConfig config) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>(faults(sql));
+    Copies.suspects(sql).forEach(suspect -> faults.add(Copies.fault(suspect)));
+    return Faults.ofTheStore(sql, config, faults);
+  }
+
   /** It is empty for a table that has been dropped, which is a fault of its own. */
   public static Optional<StoreFault> misfit(Sql sql, Predicate<PersonalTable> matters)
       throws SQLException {
@@ -56,7 +64,7 @@ public final class Drift {
             // A new key to a subject is harmless: its rows keep only that subject's erasure
             // partial.
             LinkCheck.require(sql, schema, tables, table -> true);
-            RuleCheck.require(sql, schema, tables, sql.texts("TABLE cenotaph.accepted"));
+            RuleCheck.require(sql, schema, tables);
             return true;
           });
       return Optional.empty();
@@ -113,17 +121,18 @@ public final class Drift {
     // This mode stops no app, and is waited for until the server has cancelled any autovacuum.
     sql.script(
         "SET LOCAL lock_timeout = '2s'; LOCK " + outdated.name + " IN SHARE UPDATE EXCLUSIVE MODE");
-    sql.script(
-        "SET LOCAL lock_timeout = '100ms'; SET LOCAL cenotaph.changing = on; LOCK "
-            + outdated.name);
+    sql.script("SET LOCAL lock_timeout = '100ms'; SET LOCAL cenotaph.changing = on");
     if (!faults(sql).isEmpty()) {
       return false;
     }
     Schema schema = Schema.read(sql);
     for (PersonalTable table : schema.tables) {
       if (table.id == outdated.id) {
+        FenceScript fence = new FenceScript(schema, table);
         sql.script(
-            new FenceScript(schema, table).enforceAlone()
+            (sql.holdsPlain(fence.canBeExtended())
+                    ? fence.extend()
+                    : "LOCK " + table.name + ";" + fence.enforceAlone())
                 + note(table.id, Quote.text(digest(schema, table)))
                 + "SELECT cenotaph_private.number_columns();"
                 + SharedScripts.privileges());
