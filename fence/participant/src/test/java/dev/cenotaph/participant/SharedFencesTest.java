@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.barrier.FetchTurn;
@@ -168,7 +167,7 @@ class SharedFencesTest {
 
     assertThat(copies).allMatch(copy -> copy.status().fencePosition() == 100);
     assertThat(links).allMatch(link -> link.equals(late) || link.confirmed.isEmpty());
-    KnownBug.expectedToFail("late-3", () -> assertThat(late.confirmed).isEqualTo(Positions.NONE));
+    assertThat(late.confirmed).isEqualTo(Positions.NONE);
   }
 
   /** Unlike {@link NoRows}, it gives its copy a saga. */

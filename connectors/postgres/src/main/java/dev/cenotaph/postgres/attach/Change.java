@@ -82,6 +82,7 @@ record Change(
     if (format >= Format.STAMPED) {
       Replication.requireSameLinks(sql, change);
     }
+    KeepCheck.require(sql, change);
     return change;
   }
 
