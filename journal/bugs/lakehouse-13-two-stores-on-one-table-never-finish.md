@@ -6,7 +6,7 @@
 
 **Cause.** Each took the other's seal for none, and began again.
 
-**Fix.** A seal names its store, and any other store is faulty and leaves the table alone. `store add` cannot refuse it, since a connector's check does not know the store's name.
+**Fix.** A seal names its store, and any other store is faulty and leaves the table alone. `cenotaph status` showed faults only beside a store's own nodes, and now names those of the hubs' stores too. `store add` cannot refuse it, since a connector's check does not know the store's name.
 
 **Test.** `UncountedTest.aSecondStoreLeavesTheTableToTheFirstAndSaysSo`.
 

@@ -302,6 +302,10 @@ class LakeOperator(Operator):
         self.cluster.do("store", "round", LAKE)
         time.sleep(1)
         require(self.lake.states()["partial"], "An erasure settled while the lake was down")
+        eventually(
+            "status names the lake's fault",
+            lambda: f"{LAKE} is faulty" in command("status", "--dir", self.cluster.folder).stdout,
+        )
         self.lake.server.start()
 
     def restore_lake(self):

@@ -127,6 +127,7 @@ public final class StatusCommand extends ClusterCommand {
                                 node.http(),
                                 Objects.requireNonNullElse(node.problem(), "serving")))
                 .collect(Collectors.joining("\n"))
+            + hostedFaults(stores, nodes)
             + describe(releases)
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
             + (moves.isEmpty() ? "" : "\n\n" + MoveText.of(moves))
@@ -179,6 +180,27 @@ public final class StatusCommand extends ClusterCommand {
                 "\n\n"
                     + CertificateWords.lease(
                         store.path("name").asText(), store.path("longest_lease_ms")))
+        .collect(Collectors.joining());
+  }
+
+  /** A store that the hubs sweep has no node of its own to show its faults on. */
+  private static String hostedFaults(JsonNode stores, List<NodeState> nodes) {
+    List<String> withNodes = nodes.stream().map(NodeState::store).toList();
+    return stores
+        .valueStream()
+        .filter(store -> store.path("state").asText().equals("faulty"))
+        .filter(store -> !withNodes.contains(store.path("name").asText()))
+        .map(
+            store ->
+                "\n%s is faulty, confirming no erasure: %s"
+                    .formatted(
+                        store.path("name").asText(),
+                        store
+                            .path("nodes")
+                            .valueStream()
+                            .flatMap(known -> known.path("faults").valueStream())
+                            .map(InspectionText::fault)
+                            .collect(Collectors.joining(", "))))
         .collect(Collectors.joining());
   }
 
