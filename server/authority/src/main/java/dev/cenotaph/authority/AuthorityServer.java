@@ -177,7 +177,7 @@ public final class AuthorityServer implements AutoCloseable {
             node.grants(),
             List.of(
                 replication.service(),
-                new PeerService(logic, ownMark, restorable),
+                new PeerService(config.cluster(), logic, ownMark, restorable),
                 new MovesService(logic),
                 levels,
                 new WitnessService(logic.witnesses()),
@@ -226,7 +226,7 @@ public final class AuthorityServer implements AutoCloseable {
     } else {
       archived.complete(Mark.getDefaultInstance());
     }
-    new Rounds(own(new ThreadLoop("caretaker")), authority.controls(), config, health::down)
+    new Rounds(own(new ThreadLoop("caretaker")), authority.controls(), config, node.grants(), health::down)
         .start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
     // Parts close in reverse, so these come while the node still answers.

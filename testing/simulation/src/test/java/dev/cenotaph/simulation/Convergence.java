@@ -93,7 +93,7 @@ final class Convergence {
           && noMemberIsCleared()
           && aMarkWasLost()) {
         world.note("state: operator stands in for a lost mark");
-        Control.Builder confirm = Control.newBuilder().setConfirmHolds(true);
+        Control.Builder confirm = Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true);
         operator.ask(authority -> authority.controls().change(confirm, Operator.NAME), done -> {});
       }
       world.pass(RETRY);

@@ -132,7 +132,7 @@ class OldDisksTest {
       if (seed % 2 == 0) {
         stores.get(0).start();
       } else {
-        control(run, Control.newBuilder().setConfirmHolds(true));
+        control(run, Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true));
       }
 
       assertThat(erased(run, "bo")).as("seed %d", seed).isPresent();
@@ -162,7 +162,7 @@ class OldDisksTest {
             host -> host.crash(host instanceof StoreHost ? DOWN_FOR_GOOD : Duration.ofMillis(100)));
     assertThat(erased(run, "bo")).isEmpty();
 
-    control(run, Control.newBuilder().setConfirmHolds(true));
+    control(run, Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true));
 
     assertThat(erased(run, "bo")).isPresent();
   }

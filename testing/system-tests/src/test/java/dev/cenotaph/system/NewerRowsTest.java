@@ -3,6 +3,7 @@ package dev.cenotaph.system;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -71,6 +72,25 @@ class NewerRowsTest {
     plant("bob", 7);
     awaitAlert(erasure);
     assertThat(cluster.count(NODE, "bob")).isOne();
+  }
+
+  @Test
+  void aRowThatWasDeletedByOrderStaysGoneThroughAReopeningAndARestore() throws IOException {
+    plant("di", 3);
+    Hosts.command(Map.of(), 0, dir, "backup", NODE);
+    String erasure = cluster.erase("di");
+    awaitAlert(erasure);
+    cluster.operate("POST", "/v1/erasures/" + erasure + "/delete-newer-rows", WHY).expect(202);
+    cluster.awaitComplete(erasure);
+    cluster.operate("POST", "/v1/subjects/di/reopen", Map.of()).expect(200);
+
+    cluster.processes.stop(NODE);
+    Hosts.command(Map.of(), 0, dir, "restore", NODE, "--yes");
+    cluster.restart(NODE);
+    soon().until(() -> cluster.rows(NODE, "di").status() == 200);
+    List<?> rows = cluster.rows(NODE, "di").items();
+
+    KnownBug.expectedToFail("operator-22", () -> assertThat(rows).isEmpty());
   }
 
   private static void plant(String subject, long generation) throws IOException {

@@ -263,12 +263,17 @@ final class TestCluster implements AutoCloseable {
   /** Copies a node's data folder while it is stopped, and returns the copy. */
   Path copyDisk(String node) throws IOException {
     processes.stop(node);
+    Path copy = copyStoppedDisk(node);
+    restart(node);
+    return copy;
+  }
+
+  Path copyStoppedDisk(String node) throws IOException {
     Path copy = Files.createTempDirectory(layout.dir(), node).resolve("data");
     Path data = node(node).folder().data();
     try (Stream<Path> files = Files.walk(data)) {
       files.forEach(file -> Io.run(() -> Files.copy(file, copy.resolve(data.relativize(file)))));
     }
-    restart(node);
     return copy;
   }
 

@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.core.Io;
@@ -18,9 +19,9 @@ import org.junit.jupiter.api.Test;
 class UnnoticedOldDisksTest extends RecoveryFixture {
   @Test
   void aNodeThatMissedTheErasureDoesNotServeTheSubject() throws IOException {
+    cluster.node(LEDGER).kill();
     rollBackTheDisksAfter(
         () -> {
-          cluster.node(LEDGER).kill();
           cluster.erase("ann");
           cluster.awaitCount(COPY, "ann", 0);
           cluster.node(COPY).kill();
@@ -39,6 +40,27 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
     cluster.node(COPY).start();
     awaitExposed();
     awaitDiverged();
+  }
+
+  @Test
+  void disksThatLackOnlyAuditEventsAreExposed() throws IOException {
+    cluster.awaitComplete(cluster.erase("ann"));
+    cluster.look("/v1/audit/checkpoint").expect(200);
+    List<Path> disks = new ArrayList<>();
+    AUTHORITY.forEach(node -> cluster.node(node).pause());
+    for (String node : AUTHORITY) {
+      disks.add(cluster.copyStoppedDisk(node));
+    }
+    AUTHORITY.forEach(node -> cluster.node(node).resume());
+    soon().untilAsserted(() -> cluster.put(LEDGER, "ann", 1, "late").expect(409));
+    soon().untilAsserted(() -> cluster.look("/v1/audit/checkpoint").expect(200));
+
+    for (String node : AUTHORITY) {
+      cluster.swapDisk(node, disks.remove(0));
+    }
+    cluster.processes.startAll();
+
+    awaitExposed();
   }
 
   @Test

@@ -74,6 +74,17 @@ public final class Grants {
     return List.copyOf(byHash.values());
   }
 
+  /**
+   * The listed tokens that this node's configuration has replaced. Each would count again if its
+   * node left the configuration, unless it is revoked.
+   */
+  public synchronized List<Token> replaced() {
+    return tokenList.getTokensList().stream()
+        .filter(token -> token.getRevokedIn() == 0 && Holder.of(token).isNode)
+        .filter(token -> !byHash.containsKey(token.getSha256()))
+        .toList();
+  }
+
   /** The grant behind the value of an {@code Authorization} header. */
   public Optional<Grant> authenticate(@Nullable String header) {
     return tokenIn(header).map(Grant::hash).map(byHash::get);

@@ -19,6 +19,19 @@ class GrantsTest {
   }
 
   @Test
+  void onlyANodesTokenThatTheConfigurationShutsOutCountsAsReplaced() {
+    Token older = Grant.of("a-0", Role.NODE, "older").toMessage();
+    Token same = Grant.of("b-0", Role.NODE, "b").toMessage();
+    Token onlyListed = Grant.of("c-0", Role.NODE, "c").toMessage();
+    Grants grants = new Grants(List.of(Grant.of("a-0", Role.NODE, "newer"), Grant.from(same)));
+
+    grants.learn(
+        TokenList.newBuilder().setVersion(1).addAllTokens(List.of(older, same, onlyListed)).build());
+
+    assertThat(grants.replaced()).containsExactly(older);
+  }
+
+  @Test
   void aChangedConfigurationAddsOnlyAKnownNodesNewTokenUnlessItIsRevoked() {
     Grants grants =
         new Grants(List.of(Grant.of("a-0", Role.NODE, "old"), Grant.of("app", Role.WRITER, "w")));

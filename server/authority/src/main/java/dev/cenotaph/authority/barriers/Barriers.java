@@ -2,6 +2,10 @@ package dev.cenotaph.authority.barriers;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.authority.service.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.placement.ShardBook;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.View;
@@ -43,6 +47,8 @@ public final class Barriers {
    */
   private static final long MOST_FENCES_SORTED = 256;
 
+  private static final Duration SYNC_WITHIN = Duration.ofSeconds(2);
+
   private record Listener(CopyId copy, Consumer<BarrierReply> notices) {}
 
   private final Loop loop;
@@ -77,6 +83,26 @@ public final class Barriers {
   /** Call it before the first barrier. */
   public void keepCommitsIn(CommitFile file) {
     commits.keepIn(file);
+  }
+
+  /** See {@link CommitMemory#merge}. Gives every record, once what was merged is synced. */
+  public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+    CompletableFuture<CommitRecords> shared = new CompletableFuture<>();
+    commits.merge(others);
+    answerOnceSynced(others, loop.nanos() + SYNC_WITHIN.toNanos(), shared);
+    return shared;
+  }
+
+  private void answerOnceSynced(
+      CommitRecords merged, long until, CompletableFuture<CommitRecords> shared) {
+    if (commits.hasSynced(merged)) {
+      shared.complete(commits.all());
+    } else if (loop.nanos() - until >= 0) {
+      shared.completeExceptionally(
+          new UnavailableException("A member cannot sync the marks of commits"));
+    } else {
+      loop.schedule(SYNC_WITHIN.dividedBy(100), () -> answerOnceSynced(merged, until, shared));
+    }
   }
 
   /**

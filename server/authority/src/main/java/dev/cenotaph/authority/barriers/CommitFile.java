@@ -195,7 +195,9 @@ public final class CommitFile implements AutoCloseable {
     if (image.length < nextSector * SECTOR_BYTES) {
       image = Arrays.copyOf(image, (image.length / GROWTH_BYTES + 1) * GROWTH_BYTES);
     }
-    byte[] record = heard.toByteArray();
+    // The marks always fit, but beside the longest of them there is no room for the losses.
+    boolean fits = heard.getSerializedSize() <= SECTOR_BYTES - RECORD_AT;
+    byte[] record = (fits ? heard : heard.toBuilder().clearLost().build()).toByteArray();
     ByteBuffer sector = sector(number).put(0, new byte[SECTOR_BYTES]);
     sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));
     return number;

@@ -1,7 +1,14 @@
 package dev.cenotaph.authority.barriers;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
 
+import dev.cenotaph.core.Checksum;
+import com.google.common.collect.Iterables;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.rpc.v1.HeardCommits;
 import dev.cenotaph.authority.stores.CopyId;
@@ -57,24 +64,109 @@ final class CommitMemory {
           List<LogMark> marks = marks(old);
           marks.remove(known);
           marks.add(joined);
-          return save(copy, from.getNumber(), marks, reachesFurther);
+          return save(copy, from.getNumber(), marks, lostIn(old), reachesFurther);
         });
   }
 
-  /** Drops the marks whose loss a copy of their shard has put on record. */
+  /**
+   * Drops the marks whose loss a copy of their shard has put on record. It remembers that, even of
+   * a mark that it never had, so that no {@link #merge} spreads the mark again.
+   */
   void forget(Incarnation from, List<LogMark> lost) {
+    forgetByChecksum(from, Lists.transform(lost, CommitMemory::checksum));
+  }
+
+  private void forgetByChecksum(Incarnation from, List<Integer> lost) {
+    // Every barrier repeats them, so the same ones must be chosen each time.
+    List<Integer> kept = lost.stream().sorted().limit(EPOCHS_KEPT).toList();
+    copies.compute(
+        CopyId.of(from),
+        (copy, old) -> {
+          if (lostIn(old).containsAll(kept)) {
+            return old;
+          }
+          List<Integer> all = new ArrayList<>(lostIn(old));
+          all.removeAll(kept);
+          all.addAll(kept);
+          long number = old == null ? from.getNumber() : old.getFrom().getNumber();
+          return save(copy, number, marks(old), all, true);
+        });
     for (CopyId each : copiesBeside(from)) {
       copies.computeIfPresent(
           each,
           (copy, old) -> {
             List<LogMark> marks = marks(old);
-            return marks.removeAll(lost) ? save(copy, old.getFrom().getNumber(), marks, true) : old;
+            return marks.removeIf(mark -> lost.contains(checksum(mark)))
+                ? save(copy, old.getFrom().getNumber(), marks, old.getLostList(), true)
+                : old;
           });
     }
   }
 
-  private HeardCommits save(CopyId copy, long incarnation, List<LogMark> marks, boolean atOnce) {
+  CommitRecords all() {
+    return CommitRecords.newBuilder().addAllCopies(copies.values()).build();
+  }
+
+  /** Takes in other members' records, but for the marks whose loss any of them knows of. */
+  void merge(CommitRecords others) {
+    others.getCopiesList().stream()
+        .filter(heard -> heard.getLostCount() > 0)
+        .forEach(heard -> forgetByChecksum(heard.getFrom(), heard.getLostList()));
+    Set<Integer> lost =
+        Stream.concat(copies.values().stream(), others.getCopiesList().stream())
+            .flatMap(heard -> heard.getLostList().stream())
+            .collect(toSet());
+    for (HeardCommits heard : others.getCopiesList()) {
+      List<LogMark> theirs = marks(heard);
+      theirs.removeIf(mark -> lost.contains(checksum(mark)));
+      copies.compute(
+          CopyId.of(heard.getFrom()),
+          (copy, old) -> merged(copy, old, heard.getFrom().getNumber(), theirs));
+    }
+  }
+
+  private HeardCommits merged(
+      CopyId copy, @Nullable HeardCommits old, long incarnation, List<LogMark> theirs) {
+    long known = old == null ? 0 : old.getFrom().getNumber();
+    // The later incarnation's marks go last, since the first are dropped if there are too many.
+    Map<Long, LogMark> byEpoch = new LinkedHashMap<>();
+    (incarnation > known ? Iterables.concat(marks(old), theirs) : Iterables.concat(theirs, marks(old)))
+        .forEach(mark -> byEpoch.merge(mark.getEpochId(), mark, Marks::joined));
+    List<LogMark> marks = List.copyOf(byEpoch.values());
+    return old != null && Set.copyOf(marks).equals(Set.copyOf(marks(old)))
+        ? old
+        : save(copy, Math.max(known, incarnation), marks, lostIn(old), true);
+  }
+
+  /** Whether all that a merge kept of these records would outlast a power cut. */
+  boolean hasSynced(CommitRecords merged) {
+    CommitFile kept = file;
+    return kept == null
+        || merged.getCopiesList().stream()
+            .allMatch(
+                heard -> {
+                  CopyId copy = CopyId.of(heard.getFrom());
+                  HeardCommits now = copies.get(copy);
+                  return marks(heard).stream()
+                      .allMatch(
+                          mark ->
+                              syncedReach(kept, copy, mark)
+                                  >= Math.min(Marks.reach(mark), Marks.reach(ofEpoch(now, mark))));
+                });
+  }
+
+  private static int checksum(LogMark mark) {
+    return Checksum.of(mark.toByteString().asReadOnlyByteBuffer());
+  }
+
+  private static List<Integer> lostIn(@Nullable HeardCommits heard) {
+    return heard == null ? List.of() : heard.getLostList();
+  }
+
+  private HeardCommits save(
+      CopyId copy, long incarnation, List<LogMark> marks, List<Integer> lost, boolean atOnce) {
     HeardCommits.Builder next = HeardCommits.newBuilder();
+    next.addAllLost(lost.subList(Math.max(0, lost.size() - EPOCHS_KEPT), lost.size()));
     next.getFromBuilder().setNode(copy.node()).setShard(copy.shard()).setNumber(incarnation);
     if (!marks.isEmpty()) {
       int newest = marks.size() - 1;

@@ -24,8 +24,11 @@ record CertificateRoute(Certifier certifier, Keys keys) implements Handler {
         format.equals("json") || format.equals("html"), "The format must be json or html");
     Erasure erasure = Calls.erasure(certifier.trail().authority(), context);
     Certifier.Statement statement = certifier.certify(erasure);
-    JsonNode certificate = keys.issue(DocumentType.CERTIFICATE, statement);
-    new CertificateShelf(certifier.trail()).keep(statement, certificate);
+    JsonNode certificate = 
+        keys.issue(
+            DocumentType.CERTIFICATE,
+            statement,
+            signed -> new CertificateShelf(certifier.trail()).keep(statement, signed));
     boolean html = format.equals("html");
     String body = html ? CertificatePage.of(certificate) : certificate.toPrettyString() + "\n";
     context

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
@@ -44,10 +45,17 @@ record Keys(AuditLog audit, Controls controls) {
    * is signed again.
    */
   JsonNode issue(DocumentType type, Object body) {
+    return issue(type, body, document -> {});
+  }
+
+  /** The witnesses cover the record, and whatever {@code keep} adds to it, before this returns. */
+  JsonNode issue(DocumentType type, Object body, Consumer<JsonNode> keep) {
     while (true) {
       JsonNode document = signer().sign(type, body);
       putOnRecord(document, false);
       if (Calls.await(audit.latest(state -> state.notes().signs(keyOf(document))))) {
+        keep.accept(document);
+        Calls.await(controls.markNow());
         return document;
       }
     }
@@ -56,6 +64,7 @@ record Keys(AuditLog audit, Controls controls) {
   /** Puts a checkpoint on record, so that it can be handed out by itself. */
   String handOut(Checkpoint checkpoint) {
     putOnRecord(Json.parse(checkpoint.getSigned().toByteArray(), JsonNode.class), true);
+    Calls.await(controls.markNow());
     return checkpoint.getSigned().toStringUtf8();
   }
 

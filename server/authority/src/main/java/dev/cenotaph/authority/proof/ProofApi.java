@@ -35,7 +35,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
   private final AcknowledgementTimes acknowledgements;
   private final ScheduledExecutorService timer =
       Executors.newScheduledThreadPool(
-          2, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("proof-%d").build());
+          3, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("proof-%d").build());
 
   public ProofApi(String clusterId, Authority authority, AuditLog audit) {
     this.clusterId = clusterId;
@@ -46,6 +46,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
     acknowledgements = new AcknowledgementTimes(audit, controls);
     authority.watchAcknowledgements(acknowledgements::acknowledged);
     repeat(AcknowledgementTimes.FLUSH_EVERY, acknowledgements::flush);
+    repeat(AuditMarks.EVERY, new AuditMarks(audit, controls)::markIfGrown);
     repeat(
         SEAL_EVERY,
         () -> {

@@ -246,7 +246,23 @@ record Histories(
             .filter(name -> read.contains(Images.ARCHIVE_OF + name))
             .count();
     return 2 * archives < witnesses.archivists().size()
-        || !storesVouch(image, witnesses.processes());
+        || !storesVouch(image, witnesses.processes())
+        || witnessed.stream().anyMatch(mark -> showsLoss(mark, image));
+  }
+
+  /**
+   * Whether a mark from after the image tells of fences that no source has, or of a recovery that
+   * had found erasures missing. A node's mark can outlast its fence log, or be ahead of it.
+   */
+  private boolean showsLoss(Mark mark, Image image) {
+    long end = mark.getFencePosition();
+    return isOfSameFounding(mark, image)
+        && !image.asLoaded().controls().remembers(mark)
+        && (mark.getStoresClosed()
+            || (end > 0
+                && Streams.<Chain>concat(Stream.of(image), images.stream(), stores.stream())
+                    .filter(copy -> copy.length() >= end)
+                    .noneMatch(copy -> copy.headAt(end).getHash().equals(mark.getFenceHash()))));
   }
 
   private boolean storesVouch(Image image, Set<String> configured) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.rpc;
 
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.ArchivedRequest;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
@@ -20,17 +22,20 @@ import java.util.function.Supplier;
 
 /** What the other authority nodes call. */
 public final class PeerService extends PeerGrpc.PeerImplBase {
+  private final ClusterMap cluster;
   private final AuthorityNode node;
   private final Supplier<CompletableFuture<Mark>> archived;
   private final Supplier<CompletableFuture<Mark>> restorable;
 
   public PeerService(
+      ClusterMap cluster,
       AuthorityNode node,
       Supplier<CompletableFuture<Mark>> archived,
       Supplier<CompletableFuture<Mark>> restorable) {
     this.restorable = restorable;
     this.archived = archived;
     this.node = node;
+    this.cluster = cluster;
   }
 
   @Override
@@ -57,6 +62,12 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
     Callers.require(Role.NODE);
     reply.onNext(TimeReply.newBuilder().setEpochMs(System.currentTimeMillis()).build());
     reply.onCompleted();
+  }
+
+  @Override
+  public void shareCommits(CommitRecords others, StreamObserver<CommitRecords> reply) {
+    Callers.requireAuthority(cluster);
+    Replies.send(node.shareCommits(others), reply);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.rpc;
 
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.ArchivedRequest;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
@@ -54,6 +55,11 @@ public final class RemotePeer implements Peer {
   public CompletableFuture<Long> epochMillis() {
     return call(PeerGrpc.getTimeMethod(), TimeRequest.getDefaultInstance(), DEADLINE)
         .thenApply(TimeReply::getEpochMs);
+  }
+
+  @Override
+  public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+    return call(PeerGrpc.getShareCommitsMethod(), others, DEADLINE);
   }
 
   /** The last mark in the node's archive. */

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import java.util.SortedSet;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -201,6 +202,10 @@ public final class Access {
   /** See {@link RollbackCheck#cleared}. */
   public boolean cleared() {
     return check.cleared();
+  }
+
+  SortedSet<String> missingWitnesses() {
+    return replica.read(check::missing).orElseThrow(UnavailableException::loadingSnapshot);
   }
 
   /** Like {@link #read}, from a state that may be old. Only for the check itself and for status. */

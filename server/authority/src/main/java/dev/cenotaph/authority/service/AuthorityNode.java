@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.barriers.Barriers;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.barriers.Presence;
@@ -87,7 +88,7 @@ public final class AuthorityNode {
           disclosure.refresh();
           barriers.announce();
           witnesses.begin(access, bootstrap.joined());
-          new MemberChanges(loops.changes, replica, links, access, witnesses).begin();
+          new MemberChanges(loops.changes, replica, links, access, witnesses, barriers).begin();
           new RetiredLeases(loops.changes, replica, access).watch();
         });
   }
@@ -137,6 +138,11 @@ public final class AuthorityNode {
 
   public Barriers barriers() {
     return barriers;
+  }
+
+  /** Takes in other members' marks of commits, and gives all that it has once they are synced. */
+  public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+    return barriers.shareCommits(others);
   }
 
   /** Answers another node's {@link Peer#awaitApplied}. */

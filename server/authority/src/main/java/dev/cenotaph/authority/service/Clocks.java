@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.service;
 
+import java.time.Instant;
+import java.time.Duration;
 import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.View;
@@ -17,6 +19,9 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
 
   /** Once a majority's clocks are this close, the others are not waited for. */
   private static final long CLOSE_MS = 250;
+
+  /** A period that is dated by the later of two such clocks could last far too long. */
+  private static final Duration FAR_APART = Duration.ofMinutes(10);
 
   /**
    * Gives a change the time that the brakes go by, if it can meet them. An erasure is spared the
@@ -61,7 +66,9 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
             if (times.size() >= majority) {
               long earliestMs = times.get(times.size() - majority);
               long latestMs = times.get(majority - 1);
-              if (last || latestMs - earliestMs <= CLOSE_MS) {
+              if (last && latestMs - earliestMs > FAR_APART.toMillis()) {
+                span.completeExceptionally(disagreement(earliestMs, latestMs));
+              } else if (last || latestMs - earliestMs <= CLOSE_MS) {
                 span.complete(
                     ClockSpan.newBuilder().setEarliestMs(earliestMs).setLatestMs(latestMs).build());
               }
@@ -76,17 +83,21 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
     return span;
   }
 
+  private static UnavailableException disagreement(long earliestMs, long latestMs) {
+    return new UnavailableException(
+        "The brakes need the time, and the members' clocks say %s and %s. Set the wrong one, or start the members that are down"
+            .formatted(Instant.ofEpochMilli(earliestMs), Instant.ofEpochMilli(latestMs)));
+  }
+
   /**
-   * A time at or after {@code dueMs} that this node's clock and a majority of all have reached, or
+   * A time at or after {@code dueMs} that the clocks of any majority have reached, or
    * empty if there is none. It waits for no peer that it does not need, and never fails.
    */
   CompletableFuture<Optional<Long>> reached(long dueMs) {
     CompletableFuture<Optional<Long>> agreed = new CompletableFuture<>();
     List<Long> reached = new ArrayList<>();
     List<CompletableFuture<?>> readings = new ArrayList<>();
-    long own = loop.epochMillis();
-    if (own >= dueMs) {
-      List<CompletableFuture<Long>> clocks = all(own);
+      List<CompletableFuture<Long>> clocks = all(loop.epochMillis());
       for (CompletableFuture<Long> clock : clocks) {
         readings.add(
             clock.thenAcceptAsync(
@@ -97,7 +108,6 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
                 },
                 loop));
       }
-    }
     CompletableFuture.allOf(readings.toArray(CompletableFuture<?>[]::new))
         .whenComplete((all, failure) -> agreed.complete(Optional.empty()));
     return agreed;

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import java.util.SortedSet;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.fences.ErasureIds;
 import dev.cenotaph.authority.placement.Placement;
@@ -235,6 +236,19 @@ public final class Controls {
   public CompletableFuture<Void> onceWitnessed() {
     return read(view -> view.controls().saved().getMark().getNumber())
         .thenCompose(access::onceWitnessed);
+  }
+
+  /**
+   * Makes a mark, and waits for the witnesses that are up. They then expose any disks from before
+   * the call, though only the audit log may have changed since.
+   */
+  public CompletableFuture<?> markNow() {
+    return access.acknowledge(of(Control.newBuilder().setAudited(0)).build());
+  }
+
+  /** The witnesses that a confirmation of the holds could stand in for now. */
+  public SortedSet<String> missingWitnesses() {
+    return access.missingWitnesses();
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {

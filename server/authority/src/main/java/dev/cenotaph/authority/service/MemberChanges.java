@@ -1,5 +1,8 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.authority.barriers.Barriers;
 import com.google.common.base.Throwables;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.state.View;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Both Raft groups get the list's intended members.
  *   <li>If the members have changed, the store nodes witness that, so that they would not vouch for
  *       the former members' old disks. And every lease from the list before runs out, since the
- *       list after this one may have none of its grantors.
+ *       list after this one may have none of its grantors. For the same reason the
+ *       members {@linkplain CommitHandOver share} their marks of commits.
  *   <li>The leader commits the next list.
  * </ol>
  */
@@ -41,10 +45,18 @@ final class MemberChanges {
   private final MemberLinks links;
   private final Access access;
   private final Witnesses witnesses;
+  private final CommitHandOver handOver;
   private boolean working;
   private long warnedAt;
 
-  MemberChanges(Loop loop, Replica replica, MemberLinks links, Access access, Witnesses witnesses) {
+  MemberChanges(
+      Loop loop,
+      Replica replica,
+      MemberLinks links,
+      Access access,
+      Witnesses witnesses,
+      Barriers barriers) {
+    handOver = new CommitHandOver(links, barriers);
     this.loop = loop;
     this.replica = replica;
     this.links = links;
@@ -82,10 +94,10 @@ final class MemberChanges {
     look();
   }
 
-  private record Step(MemberList list, long mark, Duration longestLease) {
+  private record Step(MemberList list, long mark, Duration longestLease, int level) {
     static Step of(View view) {
       SavedControls state = view.controls().saved();
-      return new Step(state.getMembers(), state.getMark().getNumber(), Leases.longestWait(view));
+      return new Step(state.getMembers(), state.getMark().getNumber(), Leases.longestWait(view), view.controls().level());
     }
   }
 
@@ -97,6 +109,10 @@ final class MemberChanges {
       ready =
           CompletableFuture.allOf(ready, witnesses.requireOfStores(step.mark))
               .thenCompose(all -> outwait(step.longestLease));
+      // Members of 0.6.0 lack the call.
+      if (step.level >= Levels.OF_0_7) {
+        ready = ready.thenCompose(over -> handOver.among(new Membership(step.list))).thenRun(() -> {});
+      }
     }
     return ready.thenCompose(
         all -> access.commit(Change.newBuilder().setBy(links.self()).setControl(done).build()));

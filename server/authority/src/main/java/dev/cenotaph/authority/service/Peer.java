@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import java.util.concurrent.CompletableFuture;
@@ -17,4 +18,7 @@ public interface Peer {
 
   /** What the node's clock says. Fails within a few seconds. */
   CompletableFuture<Long> epochMillis();
+
+  /** See {@link AuthorityNode#shareCommits}. Fails within a few seconds. */
+  CompletableFuture<CommitRecords> shareCommits(CommitRecords others);
 }

@@ -15,7 +15,7 @@ public enum Lack {
       "Store nodes were written off or retired, and too few of the earlier nodes have witnessed"
           + " that. Beside the authority's old disks, they could undo this unnoticed. Start more of"
           + " the nodes, and ask again. If those that left can never run again, run \"cenotaph hold"
-          + " confirm\""),
+          + " confirm --without NODES\" with their names"),
   ARCHIVE(
       "No archive has it yet, so a loss of every machine would undo it. Run \"cenotaph archive"
           + " status\" to see why, mend that, and ask again");

@@ -2,6 +2,9 @@ package dev.cenotaph.authority.witness;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import com.google.common.collect.Sets;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
@@ -42,7 +45,8 @@ import java.util.function.Supplier;
  *       member fall behind a running one. But a single running member may have been cut off while
  *       all the others were replaced.
  *   <li>A recovery admits it, having just heard from every store node that is not lost.
- *   <li>An operator confirms the holds, and so stands in for the store nodes.
+ *   <li>An operator confirms the holds, and so founds an empty authority, or stands in for the
+ *       witnesses that the order names.
  * </ul>
  *
  * <p>The last two also clear the other members that were already asking. Nothing else that clears
@@ -59,14 +63,19 @@ public final class RollbackCheck {
       "The whole authority has started, and serves nothing until more than half of the store"
           + " nodes, of at least two stores if there are two, have shown that its disks are not"
           + " old. Start them and any second agents, and mount any archive. If you cannot, and you"
-          + " know that no disk was put back, run \"cenotaph hold confirm\"";
+          + " know that no disk was put back, run \"cenotaph hold confirm --without %s\"";
 
   private static final String WAITING_FOR_ARCHIVE =
       "The whole authority has started, and serves nothing until its archive has shown that its"
           + " disks are not old. \"cenotaph archive status\" says what is wrong with the archive."
           + " One that was just unset or replaced must still be in its place."
-          + " If it is lost, and you know that no disk was put back, run \"cenotaph hold confirm\"";
+          + " If it is lost, and you know that no disk was put back, run"
+          + " \"cenotaph hold confirm --without %s\"";
 
+  /** Its name among the missing witnesses. No node has it, since theirs end in a number. */
+  private static final String ARCHIVE = "archive";
+
+  private static final String LOADING = "This authority node is loading its state";
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final int OVERHEAD_BYTES = 1024;
@@ -83,7 +92,7 @@ public final class RollbackCheck {
   /**
    * The nodes and second agents that have shown a mark of this history since this process began.
    */
-  private final Set<String> agreeing = new HashSet<>();
+  private final Set<String> agreeing = ConcurrentHashMap.newKeySet();
 
   /** The nodes that have called since then with no mark. */
   private final Set<String> blank = new HashSet<>();
@@ -121,7 +130,7 @@ public final class RollbackCheck {
     countSoon = Replica.coalesced(loop, this::count);
     settled =
         new Watermark(
-            loop, Watermark.PATIENCE, () -> replica.read(this::whyWaiting).orElse(WAITING));
+            loop, Watermark.PATIENCE, () -> replica.read(this::whyWaiting).orElse(LOADING));
   }
 
   /** For when the node has caught up. */
@@ -172,18 +181,47 @@ public final class RollbackCheck {
   }
 
   private String whyWaiting(View view) {
-    return archiveAgrees(view) ? objectionToFounding(view).orElse(WAITING) : WAITING_FOR_ARCHIVE;
+    String names = String.join(",", missing(view));
+    return archiveAgrees(view)
+        ? objectionToFounding(view).orElse(WAITING.formatted(names.isEmpty() ? "NODES" : names))
+        : WAITING_FOR_ARCHIVE.formatted(names);
+  }
+
+  /**
+   * Those who have yet to vouch for this start, and those who have left service and are still on a
+   * roll. Any thread may call.
+   */
+  public SortedSet<String> missing(View view) {
+    Rolls rolls = rolls(view);
+    SortedSet<String> missing = new TreeSet<>(rolls.departed());
+    if (!cleared) {
+      rolls.each().forEach(roll -> missing.addAll(Sets.difference(roll, agreeing)));
+      if (!archiveAgrees(view)) {
+        missing.add(ARCHIVE);
+      }
+    }
+    return missing;
+  }
+
+  /** Whether no witness could know more than these disks, as far as anything shows. */
+  private boolean isNew(View view) {
+    return view.startedNodes().isEmpty() && missing(view).isEmpty();
   }
 
   private Optional<String> objectionToFounding(View view) {
     return view.startedNodes().isEmpty() ? founding.objection() : Optional.empty();
   }
 
-  /** Proposes a change at once, or once it is safe to. Any thread may call. */
+  /**
+   * Proposes a change at once, or once it is safe to. A confirmation of the holds waits like any
+   * other change, unless the cluster is new, or it is marked as {@code unwitnessed} because the
+   * operator has named the {@link #missing} witnesses. Any thread may call.
+   */
   public CompletableFuture<Outcome> admit(
       Change change, Function<Change, CompletableFuture<Outcome>> propose) {
     Control control = change.getControl();
-    if (control.hasConfirmHolds()) {
+    if (control.hasConfirmHolds()
+        && (control.getUnwitnessed() || replica.read(this::isNew).orElse(false))) {
       Change.Builder confirmation = change.toBuilder();
       boolean departures = replica.read(view -> !rolls(view).departed().isEmpty()).orElse(false);
       confirmation.getControlBuilder().setUnwitnessed(!cleared || departures);

@@ -402,14 +402,15 @@ public final class Witnesses {
         "{} has seen changes that the authority lacks, so its disks are old. It serves nothing until \"cenotaph recover\" has run",
         request.getNode());
     Control.Builder alarm = Control.newBuilder().setForgotten(request);
-    // A cluster at an earlier feature level would refuse the alarm with these.
+    // A cluster at an earlier feature level would refuse the alarm with any later field.
     alarm
         .getForgottenBuilder()
         .clearNoCopy()
         .getMarkBuilder()
-        .clearSigningKeys()
-        .clearKeysSeal()
-        .clearFoundedAtMs();
+        .clear()
+        .setNumber(request.getMark().getNumber())
+        .setId(request.getMark().getId())
+        .setSeal(request.getMark().getSeal());
     return ready
         .commit(Change.newBuilder().setBy(request.getNode()).setControl(alarm).build())
         .thenApply(recorded -> reply);
@@ -444,10 +445,18 @@ public final class Witnesses {
         .map(
             view -> {
               SealKey key = view.controls().sealKey();
-              Mark.Builder mark = view.controls().saved().getMark().toBuilder();
-              mark.setFoundedAtMs(RegistryLines.foundedAtMs(view));
-              return key.listingKeys(key.sealed(mark.build()), signingKeys.get());
+              return key.listingKeys(key.sealed(markOf(view)), signingKeys.get());
             });
+  }
+
+  /** A state's mark, with what a recovery must know of that state if only the mark survives. */
+  public static Mark markOf(View view) {
+    return view.controls().saved().getMark().toBuilder()
+        .setFoundedAtMs(RegistryLines.foundedAtMs(view))
+        .setFencePosition(view.position())
+        .setFenceHash(view.head().getHash())
+        .setStoresClosed(view.controls().holds().storesClosed().isPresent())
+        .build();
   }
 
   private CompletableFuture<Void> awaitOnLoop(long mark) {

@@ -59,6 +59,43 @@ class CommitMemoryTest extends AuthorityFixture {
         .containsExactly(in(2, 7), in(3, 7));
   }
 
+  @Test
+  void aMergeKeepsTheFurthestMarkOfEachEpochThroughARestart(@TempDir Path dir) throws IOException {
+    Incarnation copy = incarnation("ledger-0", 2);
+    CommitMemory other = new CommitMemory();
+    other.note(copy, in(1, 7));
+    other.note(copy, in(2, 3));
+
+    afterRestart(
+        dir,
+        memory -> {
+          memory.note(copy, in(2, 5));
+          memory.merge(other.all());
+          Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> memory.hasSynced(other.all()));
+        });
+
+    afterRestart(
+        dir, memory -> assertThat(memory.ofShard(copy)).containsExactly(in(1, 7), in(2, 5)));
+  }
+
+  @Test
+  void aMergeRevivesNoLossThatIsOnRecord(@TempDir Path dir) throws IOException {
+    Incarnation reporter = incarnation("ledger-0", 2);
+    CommitMemory absent = new CommitMemory();
+    absent.note(ofShard("ledger-1", 0), in(1, 7));
+    afterRestart(dir, memory -> memory.forget(reporter.toBuilder().setShard(0).build(), List.of(in(1, 7))));
+
+    afterRestart(
+        dir,
+        memory -> {
+          memory.merge(absent.all());
+          assertThat(memory.ofShard(reporter)).isEmpty();
+          absent.merge(memory.all());
+        });
+
+    assertThat(absent.ofShard(reporter)).isEmpty();
+  }
+
   /** A recovered authority gives an incarnation's number again. */
   @Test
   void aLowerMarkUnderTheSameNumberInALaterEraIsKeptBesideTheOther() {

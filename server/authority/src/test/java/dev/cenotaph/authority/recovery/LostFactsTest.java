@@ -2,6 +2,8 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.authority.fences.Act;
 import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.requests.RequestTerms;
@@ -52,6 +54,26 @@ class LostFactsTest {
 
     confirm(state, false);
     assertThat(state.view().controls().holds().storesClosed()).isEmpty();
+  }
+
+  @Test
+  void aMarkDoesNotVouchForAFenceLogThatWasPutBack() throws IOException {
+    found.images.clear();
+    found.backup(now).store("ledger-0", now);
+    found.marks.set(0, Witnesses.markOf(now.erase("bo").view()));
+
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+  }
+
+  @Test
+  void norDoesOneThatWasGivenOutWhileTheStoresWereClosed() throws IOException {
+    Timeline restored = before.copy();
+    restored.apply(
+        Change.newBuilder()
+            .setRecover(Recover.newBuilder().setRevision(1L << 30).setTotalLoss(true)));
+    found.store("ledger-0", restored);
+
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.v1.Recover;
-import dev.cenotaph.authority.stores.RegistryLines;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
@@ -72,10 +72,7 @@ final class Survivors implements AutoCloseable {
   Survivors store(String name, Timeline history) {
     stores.add(history.store(name));
     configured.add(name);
-    marks.add(
-        history.mark().toBuilder()
-            .setFoundedAtMs(RegistryLines.foundedAtMs(history.view()))
-            .build());
+    marks.add(Witnesses.markOf(history.view()));
     return this;
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.requests;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.service.AuthorityFixture;
@@ -26,6 +27,30 @@ class BrakeClocksTest extends AuthorityFixture {
     erase("bo");
     assertThat(graceLeftMs(1)).isEqualTo(2 * HOUR_MS);
     assertThat(graceLeftMs(2)).isEqualTo(HOUR_MS - 60_000);
+  }
+
+  @Test
+  void aLeaderWhoseClockIsSlowLengthensNoGracePeriod() {
+    set(PolicyChange.newBuilder().setGraceS(5));
+    othersAhead(24 * HOUR_MS);
+    erase("ann");
+
+    loop.pass(Duration.ofSeconds(4));
+    assertThat(answer(authority.subject("ann")).getErased()).isFalse();
+    loop.pass(Duration.ofSeconds(2));
+    assertThat(answer(authority.subject("ann")).getErased()).isTrue();
+  }
+
+  @Test
+  void twoClocksThatAreFarApartDateNoGracePeriod() {
+    set(PolicyChange.newBuilder().setGraceS(5));
+    cluster.members.get(1).behindMs = -24 * HOUR_MS;
+    cluster.members.get(2).dead = true;
+
+    var asked = authority.erase(List.of(change("ann", 0)), "ann");
+    loop.pass(Duration.ofSeconds(6));
+
+    assertThatThrownBy(() -> answer(asked)).hasMessageContaining("the members' clocks say");
   }
 
   @Test

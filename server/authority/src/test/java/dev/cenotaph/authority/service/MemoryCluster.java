@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
@@ -206,8 +207,17 @@ public final class MemoryCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+      return dead
+          ? CompletableFuture.failedFuture(new UnavailableException("It is dead"))
+          : node.shareCommits(others);
+    }
+
+    @Override
     public CompletableFuture<Long> epochMillis() {
-      return CompletableFuture.completedFuture(loop.epochMillis() - behindMs);
+      return dead
+          ? CompletableFuture.failedFuture(new UnavailableException("It is dead"))
+          : CompletableFuture.completedFuture(loop.epochMillis() - behindMs);
     }
 
     @Override

@@ -74,6 +74,24 @@ class DeparturesTest extends AuthorityFixture {
     assertThat(node(0).notServing()).isEmpty();
   }
 
+  @Test
+  void theConfirmationThatFoundsAClusterStandsInForNoWitness() {
+    cluster.members.forEach(member -> member.start(MAP));
+    authority = node(0).operations();
+    run(UP, 2);
+
+    Control.Builder confirm = Control.newBuilder().setConfirmHolds(true);
+    CompletableFuture<?> plain = authority.controls().change(confirm, "olga");
+    run(UP, 8);
+
+    assertThatThrownBy(() -> answer(plain))
+        .hasMessageContaining("hold confirm --without " + String.join(",", DOWN));
+    assertThat(node(0).notServing()).isPresent();
+
+    settled(authority.controls().change(confirm.setUnwitnessed(true), "olga"));
+    assertThat(node(0).notServing()).isEmpty();
+  }
+
   /** A node that has deleted a copy cannot report that until the authority serves. */
   @Test
   void aNodeVouchesWhateverCopiesItRuns() {
@@ -94,7 +112,12 @@ class DeparturesTest extends AuthorityFixture {
   void orAnOperatorHasAnsweredForIt() {
     settled(authority.retire("search", "olga"));
     run(UP, 3);
-    settled(authority.controls().change(Control.newBuilder().setConfirmHolds(true), "olga"));
+    Control.Builder confirm = Control.newBuilder().setConfirmHolds(true);
+    settled(authority.controls().change(confirm, "olga"));
+    assertThat(holdWitnessedBy(UP)).isCompletedExceptionally();
+    assertThat(authority.controls().missingWitnesses()).containsExactly("search-0");
+
+    settled(authority.controls().change(confirm.setUnwitnessed(true), "olga"));
 
     assertThat(holdWitnessedBy(UP)).isCompleted();
   }

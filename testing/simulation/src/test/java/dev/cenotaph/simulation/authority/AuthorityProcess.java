@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.authority;
 
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -217,6 +218,12 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
             other.address(),
             PEER_DEADLINE,
             to -> CompletableFuture.completedFuture(to.node.witnesses().clearance()));
+      }
+
+      @Override
+      public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+        return network.call(
+            inbox, other.address(), PEER_DEADLINE, to -> to.node.shareCommits(others));
       }
 
       @Override

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the {@link Caretaker} look at the cluster each second while this authority node leads, and
- * revokes the tokens of drained nodes.
+ * revokes the tokens of drained nodes, and those that the configuration has replaced.
  */
 public final class Rounds {
   private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
@@ -34,13 +34,15 @@ public final class Rounds {
 
   private final Loop loop;
   private final Controls controls;
+  private final Grants grants;
   private final StoreMaps maps;
   private final Supplier<Set<String>> down;
   private final List<Token> configured;
   private Caretaker caretaker = new Caretaker();
 
   /** {@code down} may block the loop. */
-  public Rounds(Loop loop, Controls controls, NodeConfig config, Supplier<Set<String>> down) {
+  public Rounds(Loop loop, Controls controls, NodeConfig config, Grants grants, Supplier<Set<String>> down) {
+    this.grants = grants;
     this.loop = loop;
     this.controls = controls;
     maps = new StoreMaps(config.cluster());
@@ -57,6 +59,7 @@ public final class Rounds {
     if (controls.leads() && controls.cleared()) {
       review();
       controls.peek(this::drainedNodesTokens).orElse(List.of()).forEach(this::revoke);
+      grants.replaced().forEach(this::revoke);
     } else {
       caretaker = new Caretaker();
     }
