@@ -170,6 +170,11 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
+  public boolean metDamage() {
+    return rocks.metDamage();
+  }
+
+  @Override
   public RowScan rawScan() {
     return new QueueScan(rocks, tables, dispatcher);
   }

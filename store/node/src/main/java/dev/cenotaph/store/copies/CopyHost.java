@@ -29,6 +29,11 @@ public interface CopyHost {
     return null;
   }
 
+  /** Where the confirmed writes ended that the shard is known to have gone on without, or 0. */
+  default long lostEnd() {
+    return 0;
+  }
+
   /** Whether the copy must sweep its data again before it serves. */
   boolean isQuarantined();
 

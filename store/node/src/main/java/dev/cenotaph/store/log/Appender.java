@@ -155,6 +155,7 @@ final class Appender implements AutoCloseable {
   synchronized void cutBack(long end) throws IOException {
     synchronized (preparing) {
       closeFiles();
+      shared.forget();
       SegmentIndex.Tail tail = segments.cutBack(end);
       file = segments.open(tail.sequence());
       continueFrom(tail);
@@ -187,6 +188,11 @@ final class Appender implements AutoCloseable {
       roll();
     }
     return sequence > segment;
+  }
+
+  /** Returns once no replay of the journal can write to a segment that has been left. */
+  void release(long segment) {
+    shared.forget(segment);
   }
 
   /**

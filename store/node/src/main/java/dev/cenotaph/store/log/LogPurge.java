@@ -114,6 +114,7 @@ final class LogPurge {
       copy.writeSyncMark(copy.size(), end);
       copy.sync();
     }
+    appender.release(sequence);
     segments.replaceByDraft(sequence, cuts);
   }
 

@@ -11,7 +11,6 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.protocol.v1.LogMark;
-import dev.cenotaph.store.replication.LogRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,11 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,41 +112,6 @@ final class ConfirmedMark implements Closeable {
       }
       failing = true;
     }
-  }
-
-  /** The authority's record, and this mark in its place if that goes further. */
-  LogRegistry joinedWith(LogRegistry authority) {
-    LogMark atStart = get();
-    return new LogRegistry() {
-      @Override
-      public CompletableFuture<Optional<LogMark>> recordedLog() {
-        return authority
-            .recordedLog()
-            .thenApply(
-                recorded ->
-                    atStart.getOffset() > recorded.map(LogMark::getOffset).orElse(0L)
-                        ? Optional.of(atStart)
-                        : recorded);
-      }
-
-      @Override
-      public CompletableFuture<List<LogMark>> witnessedMarks() {
-        Optional<LogMark> own = Optional.of(atStart).filter(mark -> mark.getOffset() > 0);
-        return authority
-            .witnessedMarks()
-            .thenApply(marks -> Stream.concat(own.stream(), marks.stream()).toList());
-      }
-
-      @Override
-      public CompletableFuture<Void> recordLog(LogMark reached) {
-        return authority.recordLog(reached);
-      }
-
-      @Override
-      public long incarnation() {
-        return authority.incarnation();
-      }
-    };
   }
 
   @Override
