@@ -24,6 +24,7 @@ import dev.cenotaph.authority.upgrade.LevelLedger;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -31,6 +32,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
+import dev.cenotaph.protocol.v1.LocalFence;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.NodeRelease;
 import dev.cenotaph.protocol.v1.ShardTable;
@@ -217,8 +219,8 @@ public final class View {
   }
 
   /** Whether the erasure at a position, which is this subject's, waits for no store. */
-  public boolean isComplete(long position, String subject) {
-    return completion.isComplete(position, subject);
+  public boolean awaitsNoStore(long position, String subject) {
+    return completion.awaitsNoStore(position, subject);
   }
 
   /** The stores that keep an erasure partial with rows that are newer than its tombstone. */
@@ -333,15 +335,35 @@ public final class View {
     return page;
   }
 
-  /** The services with a local fence that lack a guard at or before this position. */
+  /** The services with a local fence that lack the guard of the erasure at this position. */
   public List<String> awaitedGuards(long position) {
-    return guarded.entrySet().stream()
-        .filter(store -> store.getValue() < position && !isRetired(store.getKey()))
-        .map(Map.Entry::getKey)
+    return awaitedGuards(Positions.of(position));
+  }
+
+  /** Those that lack any of these. */
+  public List<String> awaitedGuards(Positions erasures) {
+    return guarded.keySet().stream()
+        .filter(store -> !isRetired(store))
+        .filter(store -> !erasures.minus(guardsOf(store)).isEmpty())
         .toList();
   }
 
-  /** The position through which no guard is awaited. No later erasure is acknowledged. */
+  private Positions guardsOf(String store) {
+    return Positions.range(1, guarded.getOrDefault(store, 0L))
+        .plus(Positions.from(localFence(store).getOutOfOrder()));
+  }
+
+  /** Whether a service's guards go on past one that is blocked. */
+  public boolean guardsOutOfOrder() {
+    return guarded.keySet().stream()
+        .anyMatch(store -> !isRetired(store) && localFence(store).hasOutOfOrder());
+  }
+
+  private LocalFence localFence(String store) {
+    return directives.getOrDefault(store, Directives.getDefaultInstance()).getLocalFence();
+  }
+
+  /** The position through which no guard is awaited. */
   public long guardedThrough() {
     return guarded.entrySet().stream()
         .filter(store -> !isRetired(store.getKey()))
@@ -354,6 +376,17 @@ public final class View {
     return Optional.ofNullable(completion.registry().store(store))
         .filter(Registration::hasHosting)
         .map(Registration::getHosting);
+  }
+
+  /** The stores in service that the hubs serve behind guards. Only those can keep rows there. */
+  public List<String> fencedServices() {
+    return completion
+        .registry()
+        .active()
+        .filter(store -> store.hasHosting() && !store.getHosting().getKind().equals("s3"))
+        .filter(store -> StoreLevel.of(store.getHosting()) == StoreLevel.FENCED)
+        .map(Registration::getStore)
+        .toList();
   }
 
   /** The hubs' entry in the registry, which is not among the {@link #stores}. */

@@ -8,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.Fields;
+import dev.cenotaph.authority.fences.ErasureState;
 import dev.cenotaph.authority.progress.api.SpellingRoute;
 import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.authority.requests.HoldBook;
@@ -166,7 +167,7 @@ public final class ErasureRoutes {
     if (now.generation() != null) {
       return "The request had to wait, and has since become erasure " + now.id() + ".";
     }
-    if (now.state() == ErasureView.State.CANCELLED) {
+    if (now.state() == ErasureState.CANCELLED) {
       return "The request had to wait, and has since been cancelled. It erases nothing.";
     }
     return reason.equals("held")
@@ -271,7 +272,7 @@ public final class ErasureRoutes {
     }
     boolean finished =
         erasure.generation() != null
-            && (erasure.pendingStores().isEmpty() || erasure.firstCompletedAt() != null);
+            && (erasure.pendingStores().isEmpty() || erasure.firstAnsweredAt() != null);
     return finished ? controls.refuse(control, caller, FINISHED) : controls.change(control, caller);
   }
 

@@ -14,6 +14,7 @@ import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.FenceModes;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -86,6 +87,10 @@ public final class RegisteredStores {
 
   public Optional<StoreSpec> spec(String store) {
     return directory.spec(store);
+  }
+
+  public boolean hasAgent(String store) {
+    return spec(store).filter(spec -> spec.kind() == StoreKind.EXTERNAL).isPresent();
   }
 
   /** Calls a store. Having no address for it fails the future, like any other failure. */
