@@ -732,7 +732,7 @@ paths:
       tags: [authority]
       summary: "After a recovery, say that the holds are right, so that erasures can go on"
       security: [{token: [operator]}]
-      parameters: [{name: holds_only, in: query, schema: {type: boolean}, description: "After a total loss, keep the stores closed while the lost erasures are repeated"}, {name: despite_waiting, in: query, schema: {type: boolean}, description: "After holds_only, open the stores though requests wait, since none repeats a lost erasure"}, {$ref: "#/components/parameters/CallKey"}]
+      parameters: [{name: holds_only, in: query, schema: {type: boolean}, description: "After a total loss, keep the stores closed while the lost erasures are repeated"}, {name: despite_waiting, in: query, schema: {type: boolean}, description: "After holds_only, open the stores though requests wait, since none repeats a lost erasure"}, {name: without, in: query, schema: {type: string}, description: "Stand in for these witnesses, separated by commas; 409 unless it names every one that is missing"}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/HoldCounts"}}}}
         default: {$ref: "#/components/responses/Problem"}

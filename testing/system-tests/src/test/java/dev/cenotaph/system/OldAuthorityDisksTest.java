@@ -71,7 +71,9 @@ class OldAuthorityDisksTest extends RecoveryFixture {
           List.of(LEDGER, COPY).forEach(store -> cluster.node(store).kill());
         });
     // Only an operator's word, with no store to gainsay it, lets old disks take an erasure.
-    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
+    String confirm = "/v1/holds/confirm?without=" + LEDGER;
+    assertThat(cluster.operate("POST", confirm, Map.of()).expect(409).body()).contains(COPY);
+    run(0, "hold", "confirm", "--without", LEDGER + "," + COPY);
     String bo = "{\"subject\": \"bo\"}";
     soon()
         .until(

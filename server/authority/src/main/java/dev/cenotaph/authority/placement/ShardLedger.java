@@ -76,8 +76,9 @@ public final class ShardLedger {
    * off may claim too, since it may alone hold confirmed writes. It then only feeds the others.
    *
    * @param bootId of the caller, which is the copy's current incarnation
+   * @param position the fence log's end, from the feature level that keeps it
    */
-  public ShardState change(Member caller, long bootId, ShardChange change, long atMs) {
+  public ShardState change(Member caller, long bootId, ShardChange change, long atMs, OptionalLong position) {
     ShardState old = book.state(caller.id());
     if (change.getVersion() != old.getVersion() || old.getSheddingList().contains(caller.name())) {
       return old;
@@ -96,7 +97,7 @@ public final class ShardLedger {
         .ifPresent(
             now -> {
               put(caller.store().getStore(), now);
-              countTakeover(caller.store().getStore(), old, now, atMs);
+              countTakeover(caller.store().getStore(), old, now, atMs, position);
             });
     return book.state(caller.id());
   }
@@ -117,6 +118,16 @@ public final class ShardLedger {
             .mapToLong(SavedTakeover::getAtMs)
             .reduce(1, Math::max);
     return OptionalLong.of(state.getPrimary().equals(member.name()) ? tookOverAtMs : 0);
+  }
+
+  /** See {@code Verification.led_from}. It is for a copy that leads. */
+  public long ledFrom(Member member) {
+    SavedShards store = book.entry(member.store().getStore());
+    if (store.containsTakenOverAfter(member.shard())) {
+      return store.getTakenOverAfterOrThrow(member.shard()) + 1;
+    }
+    // An earlier takeover may have been of this shard, and has no position.
+    return store.getPlacedTakeovers() == store.getTakeovers() ? 1 : 0;
   }
 
   /** Asks the primary of an epoch to hand over to a copy that is in sync. */
@@ -178,7 +189,7 @@ public final class ShardLedger {
     book = book.with(store, book.entry(store).toBuilder().setStates(now.getShard(), now).build());
   }
 
-  private void countTakeover(String store, ShardState old, ShardState now, long atMs) {
+  private void countTakeover(String store, ShardState old, ShardState now, long atMs, OptionalLong position) {
     if (old.getInSyncCount() == 0
         || old.getInSync(0).getNode().equals(now.getInSync(0).getNode())) {
       return;
@@ -192,6 +203,11 @@ public final class ShardLedger {
                 .setFrom(old.getInSync(0).getNode())
                 .setTo(now.getInSync(0).getNode())
                 .setAtMs(atMs));
+    position.ifPresent(
+        end ->
+            entry
+                .putTakenOverAfter(now.getShard(), end)
+                .setPlacedTakeovers(entry.getPlacedTakeovers() + 1));
     if (entry.getRecentTakeoversCount() > TAKEOVERS_KEPT) {
       entry.removeRecentTakeovers(0);
     }

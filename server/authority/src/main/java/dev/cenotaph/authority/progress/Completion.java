@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.progress;
 
+import dev.cenotaph.authority.state.v1.Verification;
 import com.google.common.base.Suppliers;
 import dev.cenotaph.authority.progress.ResponsibleCopies.Gap;
 import dev.cenotaph.authority.state.v1.Registration;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
  */
 public final class Completion {
   static final long NEVER = Long.MAX_VALUE;
+  private static final long BELIEVED_WITHIN_MS = 5_000;
 
   private final Registry registry;
   private final List<NodeState> nodes;
@@ -186,7 +188,8 @@ public final class Completion {
     if (!asked.stream().allMatch(duty -> endedBefore(duty, stamp.getRevision()))) {
       return false;
     }
-    long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
+    long endedAtMs = 
+        asked.stream().mapToLong(duty -> endedAtMs(duty, /* asLogged= */ true)).max().orElse(NEVER);
     return afterGaps(asked, Completion::withdrawals, endedAtMs)
         <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
   }
@@ -245,7 +248,7 @@ public final class Completion {
     int early = withoutLateStores(duties).size();
     for (int stores = early; ; stores++) {
       List<Duty> asked = duties.subList(0, stores);
-      long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
+      long endedAtMs = asked.stream().mapToLong(duty -> endedAtMs(duty, asLogged)).max().orElse(NEVER);
       long atMs = endedAtMs == NEVER ? NEVER : afterGaps(asked, gaps, endedAtMs);
       // A gap can have kept the erasure open until the next store was registered.
       if (atMs == NEVER) {
@@ -297,17 +300,26 @@ public final class Completion {
   }
 
   /** When the store first waited for no copy, or else was retired. */
-  private long endedAtMs(Duty duty) {
+  private long endedAtMs(Duty duty, boolean asLogged) {
     return duty.copies
         .firstAsked()
-        .mapToLong(member -> endedAtMs(duty, member))
+        .mapToLong(member -> endedAtMs(duty, member, asLogged))
         .max()
         .orElseThrow();
   }
 
-  private static long endedAtMs(Duty duty, Member member) {
+  /** Due dates are judged by this, so a store's date counts only if it is close to its arrival. */
+  private static long believedAtMs(Verification verification) {
+    long arrivedAtMs = verification.getReceivedAtMs();
+    return arrivedAtMs == 0 || Math.abs(verification.getAtMs() - arrivedAtMs) <= BELIEVED_WITHIN_MS
+        ? verification.getAtMs()
+        : arrivedAtMs;
+  }
+
+  private static long endedAtMs(Duty duty, Member member, boolean asLogged) {
     if (duty.copies.everConfirmed(member)) {
-      return duty.copies.verification(member).getAtMs();
+      Verification verification = duty.copies.verification(member);
+      return asLogged ? verification.getAtMs() : believedAtMs(verification);
     }
     return member.writtenOff()
         ? member.copy().getWrittenOff().getStamp().getIntent().getAtMs()

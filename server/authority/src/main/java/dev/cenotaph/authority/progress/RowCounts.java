@@ -55,7 +55,12 @@ record RowCounts(ResponsibleCopies responsible) {
             .orElse(all);
   }
 
+  /** Before feature level 7, only the members' clocks ordered a takeover and an erasure. */
   private boolean led(Member member) {
+    long from = responsible.verification(member).getLedFrom();
+    if (from != 0) {
+      return from <= responsible.position();
+    }
     long sinceMs = responsible.verification(member).getLedSinceMs();
     return sinceMs != 0
         && sinceMs <= responsible.records().intent(responsible.position()).getAtMs();

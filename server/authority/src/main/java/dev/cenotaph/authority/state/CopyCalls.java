@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import java.util.OptionalLong;
 import dev.cenotaph.authority.placement.CopyLedger;
 import dev.cenotaph.authority.placement.MoveLedger;
 import dev.cenotaph.authority.placement.ShardLedger;
@@ -127,6 +128,12 @@ final class CopyCalls {
       if (level >= Levels.OF_0_5) {
         shards.ledSinceMs(member).ifPresent(heard::setLedSinceMs);
       }
+      if (level >= Levels.OF_0_7 && heard.getLedSinceMs() != 0) {
+        heard.setLedFrom(shards.ledFrom(member));
+        if (heard.getLedFrom() == 0) {
+          heard.setLedSinceMs(0);
+        }
+      }
       nodes.confirm(member, shard, receipt, heard);
       if (level >= Levels.OF_0_5
           && receipt.getObservationsList().stream().anyMatch(Observation::hasBackups)) {
@@ -143,8 +150,12 @@ final class CopyCalls {
     if (reply.getStanding() == Standing.CURRENT) {
       Member member =
           Objects.requireNonNull(stores.registry().member(CopyId.of(request.getFrom())));
+      OptionalLong position =
+          controls.levels().saved().getLevel() >= Levels.OF_0_7
+              ? OptionalLong.of(log.position())
+              : OptionalLong.empty();
       reply.setState(
-          shards.change(member, nodes.get(member).bootId(), request.getChange(), intent.getAtMs()));
+          shards.change(member, nodes.get(member).bootId(), request.getChange(), intent.getAtMs(), position));
       stores
           .moves(member.store().getStore(), intent.toBuilder().setBy(member.name()).build())
           .ifPresent(MoveLedger::advance);

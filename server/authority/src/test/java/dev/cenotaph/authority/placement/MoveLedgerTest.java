@@ -177,6 +177,23 @@ class MoveLedgerTest extends CopiesFixture {
   }
 
   @Test
+  void aCopyThatTookOverAfterAnErasureHasNotLedItWhateverTheClocksSay() {
+    register(1, 3);
+    lead(0, 1, 2);
+    now += 3_600_000;
+    long id = erase();
+    behindMs = 3_600_000;
+    lead(1, 0, 2);
+    behindMs = 0;
+    swept(0, 5);
+    swept(1, 0);
+    swept(2, 5);
+
+    assertThat(progress(id).getRowsRemoved()).isEqualTo(5);
+    assertThat(progress(id).getCountExact()).isFalse();
+  }
+
+  @Test
   void aBackupThatOutlivesItsCopysLogIsListedOnceAndOnlyWhileItExists() {
     register(1, 1);
     Observation.Builder listed = Observation.newBuilder();

@@ -184,6 +184,21 @@ class EveryCopyTest extends CopiesFixture {
   }
 
   @Test
+  void aStoresWrongClockDatesNoAnswer() {
+    register(1, 1);
+    for (long wrongByMs : List.of(-3_600_000L, 3_600_000L)) {
+      long id = erase();
+      now += 7_200_000;
+      apply(
+          Change.newBuilder()
+              .setReceipt(
+                  receipt(0).setVerified(all().toMessage()).setVerifiedAtMs(now + wrongByMs)));
+
+      assertThat(erasure(id).getFirstAnsweredAtMs()).isEqualTo(now);
+    }
+  }
+
+  @Test
   void nothingFoundIsNotClaimedAfterAnAcceptedLoss() {
     register(1, 1);
     observe(0, logReached(500));

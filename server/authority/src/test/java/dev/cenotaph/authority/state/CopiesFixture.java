@@ -50,6 +50,9 @@ public abstract class CopiesFixture {
   /** The last command's index, which is its time too. */
   public long now;
 
+  /** How far the clock of the member that takes the commands is behind that. */
+  public long behindMs;
+
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
     machine = new FenceMachine(folder, "test");
@@ -202,7 +205,7 @@ public abstract class CopiesFixture {
   }
 
   public Outcome apply(Change.Builder change) {
-    Command.Builder command = Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(++now);
+    Command.Builder command = Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(++now - behindMs);
     return Io.call(
             () ->
                 Answer.parseFrom(

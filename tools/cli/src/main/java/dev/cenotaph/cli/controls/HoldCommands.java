@@ -1,5 +1,7 @@
 package dev.cenotaph.cli.controls;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
@@ -135,8 +137,7 @@ public final class HoldCommands {
         "After a recovery of the authority, say that the holds are right. Nobody is erased until then.",
         "First place again each hold, and cancel again each waiting request, that the recovery lost. Check the brakes too, with \"policy show\". This is audited.",
         "After a total loss, it also says that the lost erasures and reopenings have been repeated, and lets the stores serve.",
-        "It also starts a new deployed cluster that has no archive, and says that nodes which were written off or retired can never run again.",
-        "After a start of the whole authority, it also stands in for store nodes that cannot vouch for its disks. If those disks were put back, erased subjects can then be served."
+        "It also starts a new deployed cluster."
       },
       footer = "  cenotaph hold confirm --dir run")
   static final class Confirm extends ClusterCommand {
@@ -152,6 +153,14 @@ public final class HoldCommands {
             "After --holds-only, open the stores though requests wait, since none repeats a lost erasure.")
     boolean despiteWaiting;
 
+    @Option(
+        names = "--without",
+        split = ",",
+        paramLabel = "NODE",
+        description =
+            "Stand in for these missing witnesses: each store node that cannot vouch for a restarted authority, each that has left and can never run again, and any lost \"archive\". If the authority's disks were put back, erased subjects can then be served.")
+    List<String> without = new ArrayList<>();
+
     @Mixin Consent consent = new Consent();
 
     @Override
@@ -164,7 +173,10 @@ public final class HoldCommands {
                     ? "have you repeated every erasure and reopening that the recovery lacked (--holds-only lets you)? The stores will serve everyone else."
                     : "was the authority recovered after any disks were put back?"));
       }
-      String query = holdsOnly ? "?holds_only=true" : despiteWaiting ? "?despite_waiting=true" : "";
+      String query = "?holds_only=%s&despite_waiting=%s".formatted(holdsOnly, despiteWaiting);
+      if (!without.isEmpty()) {
+        query += "&without=" + HttpApi.encode(String.join(",", without));
+      }
       JsonNode confirmed = httpApi().post("/v1/holds/confirm" + query, Map.of());
       print(
           confirmed,

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.requests.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
+import com.google.common.base.Splitter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -172,14 +174,31 @@ public final class HoldRoutes {
   }
 
   private void confirm(Context context) {
-    Calls.allowParameters(context, "holds_only", "despite_waiting");
+    Calls.allowParameters(context, "holds_only", "despite_waiting", "without");
+    String without = context.queryParam("without");
+    if (without != null) {
+      checkNamesEveryMissingWitness(without);
+    }
     change(
         context,
         Control.newBuilder()
             .setConfirmHolds(true)
+            .setUnwitnessed(without != null)
             .setHoldsOnly(flag(context, "holds_only"))
             .setDespiteWaiting(flag(context, "despite_waiting")));
     counts(context);
+  }
+
+  private void checkNamesEveryMissingWitness(String names) {
+    Set<String> named = Set.copyOf(Splitter.on(',').omitEmptyStrings().splitToList(names));
+    checkArgument(!named.isEmpty(), "\"without\" must name the missing witnesses");
+    Set<String> unnamed = Sets.difference(controls.missingWitnesses(), named);
+    if (!unnamed.isEmpty()) {
+      throw new Problem(
+          409,
+          "These witnesses are missing too, and may know of an erasure that the authority's disks lack: %s. Start them, or name them as well"
+              .formatted(String.join(",", unnamed)));
+    }
   }
 
   private static boolean flag(Context context, String name) {
