@@ -63,14 +63,13 @@ public final class RollbackCheck {
       "The whole authority has started, and serves nothing until more than half of the store"
           + " nodes, of at least two stores if there are two, have shown that its disks are not"
           + " old. Start them and any second agents, and mount any archive. If you cannot, and you"
-          + " know that no disk was put back, run \"cenotaph hold confirm --without %s\"";
+          + " know that no disk was put back, run ";
 
   private static final String WAITING_FOR_ARCHIVE =
       "The whole authority has started, and serves nothing until its archive has shown that its"
           + " disks are not old. \"cenotaph archive status\" says what is wrong with the archive."
           + " One that was just unset or replaced must still be in its place."
-          + " If it is lost, and you know that no disk was put back, run"
-          + " \"cenotaph hold confirm --without %s\"";
+          + " If it is lost, and you know that no disk was put back, run ";
 
   /** Its name among the missing witnesses. No node has it, since theirs end in a number. */
   private static final String ARCHIVE = "archive";
@@ -182,9 +181,10 @@ public final class RollbackCheck {
 
   private String whyWaiting(View view) {
     String names = String.join(",", missing(view));
+    String waiver = "\"cenotaph hold confirm --without " + (names.isEmpty() ? "NODES" : names) + '"';
     return archiveAgrees(view)
-        ? objectionToFounding(view).orElse(WAITING.formatted(names.isEmpty() ? "NODES" : names))
-        : WAITING_FOR_ARCHIVE.formatted(names);
+        ? objectionToFounding(view).orElse(WAITING + waiver)
+        : WAITING_FOR_ARCHIVE + waiver;
   }
 
   /**
