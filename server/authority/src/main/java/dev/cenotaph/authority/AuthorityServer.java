@@ -228,7 +228,12 @@ public final class AuthorityServer implements AutoCloseable {
     } else {
       archived.complete(Mark.getDefaultInstance());
     }
-    new Rounds(own(new ThreadLoop("caretaker")), authority.controls(), config, node.grants(), health::down)
+    new Rounds(
+            own(new ThreadLoop("caretaker")),
+            authority.controls(),
+            config,
+            node.grants(),
+            health::down)
         .start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
     // Parts close in reverse, so these come while the node still answers.

@@ -26,7 +26,10 @@ class GrantsTest {
     Grants grants = new Grants(List.of(Grant.of("a-0", Role.NODE, "newer"), Grant.from(same)));
 
     grants.learn(
-        TokenList.newBuilder().setVersion(1).addAllTokens(List.of(older, same, onlyListed)).build());
+        TokenList.newBuilder()
+            .setVersion(1)
+            .addAllTokens(List.of(older, same, onlyListed))
+            .build());
 
     assertThat(grants.replaced()).containsExactly(older);
   }

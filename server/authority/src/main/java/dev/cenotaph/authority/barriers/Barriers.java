@@ -2,12 +2,10 @@ package dev.cenotaph.authority.barriers;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.authority.service.UnavailableException;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.placement.ShardBook;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.authority.witness.RollbackCheck;
@@ -24,10 +22,12 @@ import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SyncedMark;
 import dev.cenotaph.protocol.v1.TokenList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;

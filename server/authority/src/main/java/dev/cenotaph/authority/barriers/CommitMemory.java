@@ -1,27 +1,27 @@
 package dev.cenotaph.authority.barriers;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
-import dev.cenotaph.core.Checksum;
 import com.google.common.collect.Iterables;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import com.google.common.collect.Lists;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.HeardCommits;
 import dev.cenotaph.authority.stores.CopyId;
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +130,9 @@ final class CommitMemory {
     long known = old == null ? 0 : old.getFrom().getNumber();
     // The later incarnation's marks go last, since the first are dropped if there are too many.
     Map<Long, LogMark> byEpoch = new LinkedHashMap<>();
-    (incarnation > known ? Iterables.concat(marks(old), theirs) : Iterables.concat(theirs, marks(old)))
+    (incarnation > known
+            ? Iterables.concat(marks(old), theirs)
+            : Iterables.concat(theirs, marks(old)))
         .forEach(mark -> byEpoch.merge(mark.getEpochId(), mark, Marks::joined));
     List<LogMark> marks = List.copyOf(byEpoch.values());
     return old != null && Set.copyOf(marks).equals(Set.copyOf(marks(old)))

@@ -78,7 +78,8 @@ public final class ShardLedger {
    * @param bootId of the caller, which is the copy's current incarnation
    * @param position the fence log's end, from the feature level that keeps it
    */
-  public ShardState change(Member caller, long bootId, ShardChange change, long atMs, OptionalLong position) {
+  public ShardState change(
+      Member caller, long bootId, ShardChange change, long atMs, OptionalLong position) {
     ShardState old = book.state(caller.id());
     if (change.getVersion() != old.getVersion() || old.getSheddingList().contains(caller.name())) {
       return old;
@@ -189,7 +190,8 @@ public final class ShardLedger {
     book = book.with(store, book.entry(store).toBuilder().setStates(now.getShard(), now).build());
   }
 
-  private void countTakeover(String store, ShardState old, ShardState now, long atMs, OptionalLong position) {
+  private void countTakeover(
+      String store, ShardState old, ShardState now, long atMs, OptionalLong position) {
     if (old.getInSyncCount() == 0
         || old.getInSync(0).getNode().equals(now.getInSync(0).getNode())) {
       return;

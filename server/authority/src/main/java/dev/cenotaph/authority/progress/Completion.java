@@ -1,11 +1,11 @@
 package dev.cenotaph.authority.progress;
 
-import dev.cenotaph.authority.state.v1.Verification;
 import com.google.common.base.Suppliers;
 import dev.cenotaph.authority.progress.ResponsibleCopies.Gap;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.SweepTotals;
+import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.stores.Registry;
 import dev.cenotaph.authority.stores.Registry.Member;
 import dev.cenotaph.authority.stores.StoreCopies;
@@ -188,7 +188,7 @@ public final class Completion {
     if (!asked.stream().allMatch(duty -> endedBefore(duty, stamp.getRevision()))) {
       return false;
     }
-    long endedAtMs = 
+    long endedAtMs =
         asked.stream().mapToLong(duty -> endedAtMs(duty, /* asLogged= */ true)).max().orElse(NEVER);
     return afterGaps(asked, Completion::withdrawals, endedAtMs)
         <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
@@ -248,7 +248,8 @@ public final class Completion {
     int early = withoutLateStores(duties).size();
     for (int stores = early; ; stores++) {
       List<Duty> asked = duties.subList(0, stores);
-      long endedAtMs = asked.stream().mapToLong(duty -> endedAtMs(duty, asLogged)).max().orElse(NEVER);
+      long endedAtMs =
+          asked.stream().mapToLong(duty -> endedAtMs(duty, asLogged)).max().orElse(NEVER);
       long atMs = endedAtMs == NEVER ? NEVER : afterGaps(asked, gaps, endedAtMs);
       // A gap can have kept the erasure open until the next store was registered.
       if (atMs == NEVER) {

@@ -24,7 +24,7 @@ record CertificateRoute(Certifier certifier, Keys keys) implements Handler {
         format.equals("json") || format.equals("html"), "The format must be json or html");
     Erasure erasure = Calls.erasure(certifier.trail().authority(), context);
     Certifier.Statement statement = certifier.certify(erasure);
-    JsonNode certificate = 
+    JsonNode certificate =
         keys.issue(
             DocumentType.CERTIFICATE,
             statement,

@@ -1,10 +1,9 @@
 package dev.cenotaph.authority.rpc;
 
-import dev.cenotaph.protocol.config.ClusterMap;
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.ArchivedRequest;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.rpc.v1.Sightings;
@@ -13,6 +12,7 @@ import dev.cenotaph.authority.rpc.v1.TimeReply;
 import dev.cenotaph.authority.rpc.v1.TimeRequest;
 import dev.cenotaph.authority.rpc.v1.Vouched;
 import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.Mark;

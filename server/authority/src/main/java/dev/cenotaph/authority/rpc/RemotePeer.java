@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.rpc;
 
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.ArchivedRequest;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
 import dev.cenotaph.authority.rpc.v1.Revision;
 import dev.cenotaph.authority.rpc.v1.Sightings;

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.service;
 
-import java.util.SortedSet;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -9,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.witness.RollbackCheck;
 import dev.cenotaph.authority.witness.Witnesses;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAccumulator;

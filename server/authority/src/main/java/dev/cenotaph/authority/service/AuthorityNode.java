@@ -1,10 +1,10 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.barriers.Barriers;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.barriers.Presence;
 import dev.cenotaph.authority.barriers.RetiredLeases;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.stores.CopyId;

@@ -1,13 +1,13 @@
 package dev.cenotaph.authority.service;
 
-import java.time.Instant;
-import java.time.Duration;
 import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.ClockSpan;
 import dev.cenotaph.core.Loop;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,24 +90,24 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
   }
 
   /**
-   * A time at or after {@code dueMs} that the clocks of any majority have reached, or
-   * empty if there is none. It waits for no peer that it does not need, and never fails.
+   * A time at or after {@code dueMs} that the clocks of any majority have reached, or empty if
+   * there is none. It waits for no peer that it does not need, and never fails.
    */
   CompletableFuture<Optional<Long>> reached(long dueMs) {
     CompletableFuture<Optional<Long>> agreed = new CompletableFuture<>();
     List<Long> reached = new ArrayList<>();
     List<CompletableFuture<?>> readings = new ArrayList<>();
-      List<CompletableFuture<Long>> clocks = all(loop.epochMillis());
-      for (CompletableFuture<Long> clock : clocks) {
-        readings.add(
-            clock.thenAcceptAsync(
-                nowMs -> {
-                  if (nowMs >= dueMs && reached.add(nowMs) && 2 * reached.size() > clocks.size()) {
-                    agreed.complete(reached.stream().min(Long::compare));
-                  }
-                },
-                loop));
-      }
+    List<CompletableFuture<Long>> clocks = all(loop.epochMillis());
+    for (CompletableFuture<Long> clock : clocks) {
+      readings.add(
+          clock.thenAcceptAsync(
+              nowMs -> {
+                if (nowMs >= dueMs && reached.add(nowMs) && 2 * reached.size() > clocks.size()) {
+                  agreed.complete(reached.stream().min(Long::compare));
+                }
+              },
+              loop));
+    }
     CompletableFuture.allOf(readings.toArray(CompletableFuture<?>[]::new))
         .whenComplete((all, failure) -> agreed.complete(Optional.empty()));
     return agreed;

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the mark of every confirmed write on a majority while the members change. The marks are
- * not replicated, and a new member has none. A majority of one list meets each majority of the
- * next, but not those of the list after that.
+ * Keeps the mark of every confirmed write on a majority while the members change. The marks are not
+ * replicated, and a new member has none. A majority of one list meets each majority of the next,
+ * but not those of the list after that.
  */
 record CommitHandOver(MemberLinks links, Barriers own) {
   /** Completes once a majority has synced all that some majority had. Any thread may call. */

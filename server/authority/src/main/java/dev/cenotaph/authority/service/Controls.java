@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.service;
 
-import java.util.SortedSet;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.fences.ErasureIds;
 import dev.cenotaph.authority.placement.Placement;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;

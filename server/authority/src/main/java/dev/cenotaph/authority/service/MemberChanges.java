@@ -1,9 +1,7 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.protocol.levels.Levels;
-import dev.cenotaph.protocol.members.Membership;
-import dev.cenotaph.authority.barriers.Barriers;
 import com.google.common.base.Throwables;
+import dev.cenotaph.authority.barriers.Barriers;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -13,6 +11,8 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.MemberList;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Both Raft groups get the list's intended members.
  *   <li>If the members have changed, the store nodes witness that, so that they would not vouch for
  *       the former members' old disks. And every lease from the list before runs out, since the
- *       list after this one may have none of its grantors. For the same reason the
- *       members {@linkplain CommitHandOver share} their marks of commits.
+ *       list after this one may have none of its grantors. For the same reason the members
+ *       {@linkplain CommitHandOver share} their marks of commits.
  *   <li>The leader commits the next list.
  * </ol>
  */
@@ -97,7 +97,11 @@ final class MemberChanges {
   private record Step(MemberList list, long mark, Duration longestLease, int level) {
     static Step of(View view) {
       SavedControls state = view.controls().saved();
-      return new Step(state.getMembers(), state.getMark().getNumber(), Leases.longestWait(view), view.controls().level());
+      return new Step(
+          state.getMembers(),
+          state.getMark().getNumber(),
+          Leases.longestWait(view),
+          view.controls().level());
     }
   }
 
@@ -111,7 +115,8 @@ final class MemberChanges {
               .thenCompose(all -> outwait(step.longestLease));
       // Members of 0.6.0 lack the call.
       if (step.level >= Levels.OF_0_7) {
-        ready = ready.thenCompose(over -> handOver.among(new Membership(step.list))).thenRun(() -> {});
+        ready =
+            ready.thenCompose(over -> handOver.among(new Membership(step.list))).thenRun(() -> {});
       }
     }
     return ready.thenCompose(

@@ -1,8 +1,8 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.barriers.Leases;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import java.util.concurrent.CompletableFuture;
 
 /** Another authority node, as its {@link AuthorityNode} answers for it. */

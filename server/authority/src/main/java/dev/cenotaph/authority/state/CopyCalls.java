@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.state;
 
-import java.util.OptionalLong;
 import dev.cenotaph.authority.placement.CopyLedger;
 import dev.cenotaph.authority.placement.MoveLedger;
 import dev.cenotaph.authority.placement.ShardLedger;
@@ -31,6 +30,7 @@ import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Applies the copies' own commands: their starts, their receipts and their changes to a shard. */
@@ -155,7 +155,8 @@ final class CopyCalls {
               ? OptionalLong.of(log.position())
               : OptionalLong.empty();
       reply.setState(
-          shards.change(member, nodes.get(member).bootId(), request.getChange(), intent.getAtMs(), position));
+          shards.change(
+              member, nodes.get(member).bootId(), request.getChange(), intent.getAtMs(), position));
       stores
           .moves(member.store().getStore(), intent.toBuilder().setBy(member.name()).build())
           .ifPresent(MoveLedger::advance);

@@ -2,9 +2,6 @@ package dev.cenotaph.authority.witness;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.TreeSet;
-import java.util.SortedSet;
 import com.google.common.collect.Sets;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
@@ -27,7 +24,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -181,7 +181,8 @@ public final class RollbackCheck {
 
   private String whyWaiting(View view) {
     String names = String.join(",", missing(view));
-    String waiver = "\"cenotaph hold confirm --without " + (names.isEmpty() ? "NODES" : names) + '"';
+    String waiver =
+        "\"cenotaph hold confirm --without " + (names.isEmpty() ? "NODES" : names) + '"';
     return archiveAgrees(view)
         ? objectionToFounding(view).orElse(WAITING + waiver)
         : WAITING_FOR_ARCHIVE + waiver;

@@ -71,7 +71,9 @@ class CommitMemoryTest extends AuthorityFixture {
         memory -> {
           memory.note(copy, in(2, 5));
           memory.merge(other.all());
-          Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> memory.hasSynced(other.all()));
+          Awaitility.await()
+              .atMost(Duration.ofMinutes(1))
+              .until(() -> memory.hasSynced(other.all()));
         });
 
     afterRestart(
@@ -83,7 +85,8 @@ class CommitMemoryTest extends AuthorityFixture {
     Incarnation reporter = incarnation("ledger-0", 2);
     CommitMemory absent = new CommitMemory();
     absent.note(ofShard("ledger-1", 0), in(1, 7));
-    afterRestart(dir, memory -> memory.forget(reporter.toBuilder().setShard(0).build(), List.of(in(1, 7))));
+    afterRestart(
+        dir, memory -> memory.forget(reporter.toBuilder().setShard(0).build(), List.of(in(1, 7))));
 
     afterRestart(
         dir,

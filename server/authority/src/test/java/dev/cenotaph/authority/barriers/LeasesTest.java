@@ -226,7 +226,10 @@ class LeasesTest extends AuthorityFixture {
     authority = node(0).operations();
     loop.pass(Duration.ofMillis(100));
     // No store node attests here, so an operator vouches for the disks.
-    var unused = authority.controls().change(Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true), "ann");
+    var unused =
+        authority
+            .controls()
+            .change(Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true), "ann");
   }
 
   private CompletableFuture<?> request(String subject) {

@@ -2,8 +2,6 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.authority.state.v1.Recover;
-import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.authority.fences.Act;
 import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.requests.RequestTerms;
@@ -11,7 +9,9 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Electors;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.recovery;
 
-import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;

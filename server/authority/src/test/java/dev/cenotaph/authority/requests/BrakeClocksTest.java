@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.requests;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.service.AuthorityFixture;
 import dev.cenotaph.authority.state.v1.BrakeOrder;

@@ -1,10 +1,10 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.witness.Founding;

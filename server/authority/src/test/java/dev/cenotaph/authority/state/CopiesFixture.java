@@ -205,7 +205,8 @@ public abstract class CopiesFixture {
   }
 
   public Outcome apply(Change.Builder change) {
-    Command.Builder command = Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(++now - behindMs);
+    Command.Builder command =
+        Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(++now - behindMs);
     return Io.call(
             () ->
                 Answer.parseFrom(

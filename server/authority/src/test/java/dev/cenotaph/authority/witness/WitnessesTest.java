@@ -406,7 +406,10 @@ class WitnessesTest extends AuthorityFixture {
     CompletableFuture<?> erasure = erasure();
     loop.pass(Duration.ofSeconds(3));
     assertThat(erasure).isNotDone();
-    answer(authority.controls().change(Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true), "olga"));
+    answer(
+        authority
+            .controls()
+            .change(Control.newBuilder().setConfirmHolds(true).setUnwitnessed(true), "olga"));
     assertThat(erasure).isCompleted();
     loop.pass(Duration.ofSeconds(1));
     assertThat(node(1).notServing()).isEmpty();

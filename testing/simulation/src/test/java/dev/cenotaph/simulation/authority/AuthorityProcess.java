@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.authority;
 
-import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -8,6 +7,7 @@ import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.MemberLinks;
 import dev.cenotaph.authority.service.Peer;

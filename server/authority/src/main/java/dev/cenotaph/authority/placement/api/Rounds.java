@@ -41,7 +41,8 @@ public final class Rounds {
   private Caretaker caretaker = new Caretaker();
 
   /** {@code down} may block the loop. */
-  public Rounds(Loop loop, Controls controls, NodeConfig config, Grants grants, Supplier<Set<String>> down) {
+  public Rounds(
+      Loop loop, Controls controls, NodeConfig config, Grants grants, Supplier<Set<String>> down) {
     this.grants = grants;
     this.loop = loop;
     this.controls = controls;

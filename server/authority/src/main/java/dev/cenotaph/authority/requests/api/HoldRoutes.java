@@ -2,10 +2,10 @@ package dev.cenotaph.authority.requests.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Sets;
-import com.google.common.base.Splitter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.Fields;
