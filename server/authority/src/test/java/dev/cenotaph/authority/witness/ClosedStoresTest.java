@@ -20,7 +20,8 @@ class ClosedStoresTest extends AuthorityFixture {
     complete(erase("di"), "di");
     Hold.Builder hold = Hold.newBuilder().setSubject("bo");
     answer(authority.controls().change(Control.newBuilder().setPlace(hold), "olga"));
-    Command.Builder recovery = Command.newBuilder().setFormat(FenceState.FORMAT);
+    // It comes after the confirmations, which the fixture dates at about 1,000.
+    Command.Builder recovery = Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(2_000);
     recovery.addChangesBuilder().getRecoverBuilder().setRevision(1L << 40).setTotalLoss(true);
     cluster.commit(recovery.build().toByteString());
   }
