@@ -32,7 +32,7 @@ class FirstStartTest {
 
         hosts.install(1);
         assertThat(Files.readString(said)).contains("cenotaph hold confirm");
-        assertThat(hosts.run(5, hosts.office(), "hold", "list")).contains("with no archive");
+        assertThat(hosts.run(5, hosts.office(), "hold", "list")).contains("disks are empty");
         hosts.found();
 
         assertThat(up.waitFor()).as(Files.readString(said)).isZero();
