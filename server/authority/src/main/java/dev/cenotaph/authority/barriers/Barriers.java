@@ -3,7 +3,9 @@ package dev.cenotaph.authority.barriers;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.placement.ShardBook;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.authority.witness.RollbackCheck;
@@ -20,10 +22,12 @@ import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SyncedMark;
 import dev.cenotaph.protocol.v1.TokenList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -42,6 +46,8 @@ public final class Barriers {
    * all would own one.
    */
   private static final long MOST_FENCES_SORTED = 256;
+
+  private static final Duration SYNC_WITHIN = Duration.ofSeconds(2);
 
   private record Listener(CopyId copy, Consumer<BarrierReply> notices) {}
 
@@ -77,6 +83,26 @@ public final class Barriers {
   /** Call it before the first barrier. */
   public void keepCommitsIn(CommitFile file) {
     commits.keepIn(file);
+  }
+
+  /** See {@link CommitMemory#merge}. Gives every record, once what was merged is synced. */
+  public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+    CompletableFuture<CommitRecords> shared = new CompletableFuture<>();
+    commits.merge(others);
+    answerOnceSynced(others, loop.nanos() + SYNC_WITHIN.toNanos(), shared);
+    return shared;
+  }
+
+  private void answerOnceSynced(
+      CommitRecords merged, long until, CompletableFuture<CommitRecords> shared) {
+    if (commits.hasSynced(merged)) {
+      shared.complete(commits.all());
+    } else if (loop.nanos() - until >= 0) {
+      shared.completeExceptionally(
+          new UnavailableException("A member cannot sync the marks of commits"));
+    } else {
+      loop.schedule(SYNC_WITHIN.dividedBy(100), () -> answerOnceSynced(merged, until, shared));
+    }
   }
 
   /**

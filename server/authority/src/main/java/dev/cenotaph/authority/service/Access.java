@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.witness.RollbackCheck;
 import dev.cenotaph.authority.witness.Witnesses;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -201,6 +202,10 @@ public final class Access {
   /** See {@link RollbackCheck#cleared}. */
   public boolean cleared() {
     return check.cleared();
+  }
+
+  SortedSet<String> missingWitnesses() {
+    return replica.read(check::missing).orElseThrow(UnavailableException::loadingSnapshot);
   }
 
   /** Like {@link #read}, from a state that may be old. Only for the check itself and for status. */

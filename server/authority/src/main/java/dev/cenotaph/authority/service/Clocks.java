@@ -6,6 +6,8 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.ClockSpan;
 import dev.cenotaph.core.Loop;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,9 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
 
   /** Once a majority's clocks are this close, the others are not waited for. */
   private static final long CLOSE_MS = 250;
+
+  /** A period that is dated by the later of two such clocks could last far too long. */
+  private static final Duration FAR_APART = Duration.ofMinutes(10);
 
   /**
    * Gives a change the time that the brakes go by, if it can meet them. An erasure is spared the
@@ -61,7 +66,9 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
             if (times.size() >= majority) {
               long earliestMs = times.get(times.size() - majority);
               long latestMs = times.get(majority - 1);
-              if (last || latestMs - earliestMs <= CLOSE_MS) {
+              if (last && latestMs - earliestMs > FAR_APART.toMillis()) {
+                span.completeExceptionally(disagreement(earliestMs, latestMs));
+              } else if (last || latestMs - earliestMs <= CLOSE_MS) {
                 span.complete(
                     ClockSpan.newBuilder().setEarliestMs(earliestMs).setLatestMs(latestMs).build());
               }
@@ -76,27 +83,30 @@ record Clocks(Loop loop, MemberLinks links, Replica replica) {
     return span;
   }
 
+  private static UnavailableException disagreement(long earliestMs, long latestMs) {
+    return new UnavailableException(
+        "The brakes need the time, and the members' clocks say %s and %s. Set the wrong one, or start the members that are down"
+            .formatted(Instant.ofEpochMilli(earliestMs), Instant.ofEpochMilli(latestMs)));
+  }
+
   /**
-   * A time at or after {@code dueMs} that this node's clock and a majority of all have reached, or
-   * empty if there is none. It waits for no peer that it does not need, and never fails.
+   * A time at or after {@code dueMs} that the clocks of any majority have reached, or empty if
+   * there is none. It waits for no peer that it does not need, and never fails.
    */
   CompletableFuture<Optional<Long>> reached(long dueMs) {
     CompletableFuture<Optional<Long>> agreed = new CompletableFuture<>();
     List<Long> reached = new ArrayList<>();
     List<CompletableFuture<?>> readings = new ArrayList<>();
-    long own = loop.epochMillis();
-    if (own >= dueMs) {
-      List<CompletableFuture<Long>> clocks = all(own);
-      for (CompletableFuture<Long> clock : clocks) {
-        readings.add(
-            clock.thenAcceptAsync(
-                nowMs -> {
-                  if (nowMs >= dueMs && reached.add(nowMs) && 2 * reached.size() > clocks.size()) {
-                    agreed.complete(reached.stream().min(Long::compare));
-                  }
-                },
-                loop));
-      }
+    List<CompletableFuture<Long>> clocks = all(loop.epochMillis());
+    for (CompletableFuture<Long> clock : clocks) {
+      readings.add(
+          clock.thenAcceptAsync(
+              nowMs -> {
+                if (nowMs >= dueMs && reached.add(nowMs) && 2 * reached.size() > clocks.size()) {
+                  agreed.complete(reached.stream().min(Long::compare));
+                }
+              },
+              loop));
     }
     CompletableFuture.allOf(readings.toArray(CompletableFuture<?>[]::new))
         .whenComplete((all, failure) -> agreed.complete(Optional.empty()));

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -235,6 +236,19 @@ public final class Controls {
   public CompletableFuture<Void> onceWitnessed() {
     return read(view -> view.controls().saved().getMark().getNumber())
         .thenCompose(access::onceWitnessed);
+  }
+
+  /**
+   * Makes a mark, and waits for the witnesses that are up. They then expose any disks from before
+   * the call, though only the audit log may have changed since.
+   */
+  public CompletableFuture<?> markNow() {
+    return access.acknowledge(of(Control.newBuilder().setAudited(0)).build());
+  }
+
+  /** The witnesses that a confirmation of the holds could stand in for now. */
+  public SortedSet<String> missingWitnesses() {
+    return access.missingWitnesses();
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {

@@ -9,7 +9,9 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Electors;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.authority.witness.Witnesses;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,6 +54,26 @@ class LostFactsTest {
 
     confirm(state, false);
     assertThat(state.view().controls().holds().storesClosed()).isEmpty();
+  }
+
+  @Test
+  void aMarkDoesNotVouchForAFenceLogThatWasPutBack() throws IOException {
+    found.images.clear();
+    found.backup(now).store("ledger-0", now);
+    found.marks.set(0, Witnesses.markOf(now.erase("bo").view()));
+
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+  }
+
+  @Test
+  void norDoesOneThatWasGivenOutWhileTheStoresWereClosed() throws IOException {
+    Timeline restored = before.copy();
+    restored.apply(
+        Change.newBuilder()
+            .setRecover(Recover.newBuilder().setRevision(1L << 30).setTotalLoss(true)));
+    found.store("ledger-0", restored);
+
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
   }
 
   @Test

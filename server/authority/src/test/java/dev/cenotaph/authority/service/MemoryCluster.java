@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.witness.Founding;
@@ -206,8 +207,17 @@ public final class MemoryCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+      return dead
+          ? CompletableFuture.failedFuture(new UnavailableException("It is dead"))
+          : node.shareCommits(others);
+    }
+
+    @Override
     public CompletableFuture<Long> epochMillis() {
-      return CompletableFuture.completedFuture(loop.epochMillis() - behindMs);
+      return dead
+          ? CompletableFuture.failedFuture(new UnavailableException("It is dead"))
+          : CompletableFuture.completedFuture(loop.epochMillis() - behindMs);
     }
 
     @Override

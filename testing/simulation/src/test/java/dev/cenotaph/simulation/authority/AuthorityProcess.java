@@ -7,6 +7,7 @@ import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
+import dev.cenotaph.authority.rpc.v1.CommitRecords;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.MemberLinks;
 import dev.cenotaph.authority.service.Peer;
@@ -217,6 +218,12 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
             other.address(),
             PEER_DEADLINE,
             to -> CompletableFuture.completedFuture(to.node.witnesses().clearance()));
+      }
+
+      @Override
+      public CompletableFuture<CommitRecords> shareCommits(CommitRecords others) {
+        return network.call(
+            inbox, other.address(), PEER_DEADLINE, to -> to.node.shareCommits(others));
       }
 
       @Override
