@@ -22,7 +22,7 @@ and only the second is a lapse. So the sweep would have to be in the engine's fi
 
 ## Test
 
-`JournaledEngineTest.aRowPlantedAfterASweepIsRemovedByARestart` asserts what is left, which is a [stated limit](../../docs/faults.md). `PurgeTest.anIdleNodeTakesACheckpointOfItsSweeps` has the mutant `idle-node-keeps-its-sweeps`.
+What is left is part of [L24](L24-three-gaps-in-the-record.md), and has its test there. `PurgeTest.anIdleNodeTakesACheckpointOfItsSweeps` has the mutant `idle-node-keeps-its-sweeps`.
 
 ## Cost
 

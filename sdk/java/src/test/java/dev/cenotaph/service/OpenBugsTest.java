@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.gate.HubGate;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,30 @@ class OpenBugsTest {
           "outnumbered-1",
           () ->
               assertThatThrownBy(() -> shop.shown("ann")).isInstanceOf(UnavailableException.class));
+    }
+  }
+
+  @Test
+  void aRefusalThatReachedNoHubAndNoDatabaseIsHandedInAfterARestart() throws Exception {
+    try (OpenGate gate = new OpenGate();
+        OpenGate later = new OpenGate();
+        Shop shop = new Shop(Server.POSTGRESQL, gate.port())) {
+      shop.turnLocal();
+      shop.erase(0, "ann", "bob");
+      shop.service.close();
+      gate.down = true;
+      assertThatThrownBy(() -> shop.write("bob", 1)).isInstanceOf(RefusedException.class);
+      shop.execute("ALTER TABLE cenotaph_unanswered RENAME TO away");
+      assertThatThrownBy(() -> shop.write("ann", 1)).hasMessageContaining("put on record");
+      shop.execute("ALTER TABLE away RENAME TO cenotaph_unanswered");
+
+      Duration patience = Duration.ofMinutes(1);
+      List<URI> hub = List.of(URI.create("http://127.0.0.1:" + later.port()));
+      Hubs hubs = new Hubs(new HubGate("shop", hub, "any", null, patience), patience);
+      new Refusals(shop.database(), hubs).handIn();
+
+      assertThat(later.recorded).contains("bob");
+      KnownBug.expectedToFail("L25", () -> assertThat(later.recorded).contains("ann"));
     }
   }
 }

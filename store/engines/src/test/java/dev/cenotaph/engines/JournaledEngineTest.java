@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.engines.search.SearchEngine;
@@ -60,11 +61,9 @@ class JournaledEngineTest {
     assertThat(engine.marker()).isEqualTo(new LogMarker(7, 1));
   }
 
-  /**
-   * A stated limit: the row looks like one of an unflushed sweep, so no patrol gets to record it.
-   */
+  /** The row looks like one of an unflushed sweep, so the restart removes it with no lapse. */
   @Test
-  void aRowPlantedAfterASweepIsRemovedByARestart() throws IOException {
+  void aRowPlantedAfterASweepOutlivesARestartForAPatrolToRecord() throws IOException {
     write("ann", 1);
     engine.sweep(everyRowOf("ann"), 10);
     engine.commit(Positions.of(1));
@@ -74,7 +73,8 @@ class JournaledEngineTest {
 
     crash();
 
-    assertThat(count("ann")).isZero();
+    long left = count("ann");
+    KnownBug.expectedToFail("L24", () -> assertThat(left).isOne());
   }
 
   @Test

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -142,6 +143,22 @@ class DiskIdentityTest {
     node.store().recall(lost);
 
     assertThat(node.alerts()).contains("WRITES_LOST", "A writer knows", "offset 6");
+  }
+
+  @Test
+  void aWriterThatNamesAnOffsetWhichWasNeverGivenPutsNoLossOnRecord() throws Exception {
+    LogMark madeUp = node.store().confirmed().toBuilder().setOffset(1000).build();
+    node.close();
+    node.serve(NO_TRIMMING);
+    node.put("ann", 5, 6);
+    assertThat(node.record.losses).isEmpty();
+
+    node.store().recall(madeUp);
+
+    // A write is confirmed only once every known loss is on record.
+    node.put("ann", 6, 7);
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 7));
+    KnownBug.expectedToFail("callers-10", () -> assertThat(node.record.losses).isEmpty());
   }
 
   @Test

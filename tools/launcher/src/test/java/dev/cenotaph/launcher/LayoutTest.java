@@ -3,9 +3,11 @@ package dev.cenotaph.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,6 +47,17 @@ class LayoutTest {
         .content()
         .doesNotContain(ledger.token(), layout.cluster().tokens().operator());
     assertThat(ledger.folders().log()).doesNotStartWith(ledger.self().dataDir());
+  }
+
+  /** Over plain HTTP, whoever listens on a stopped node's port receives its callers' tokens. */
+  @Test
+  void aLocalClustersCallersCanTellWhoListens() throws IOException {
+    List<String> addresses =
+        Layout.create(dir, plan()).cluster().nodes().stream().map(NodeSpec::http).toList();
+    assertThat(addresses).isNotEmpty();
+
+    KnownBug.expectedToFail(
+        "L28", () -> assertThat(addresses).allMatch(address -> address.startsWith("https://")));
   }
 
   @Test

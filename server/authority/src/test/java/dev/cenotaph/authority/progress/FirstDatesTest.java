@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.authority.state.CopiesFixture;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StartReply;
 import org.junit.jupiter.api.Test;
@@ -46,5 +47,21 @@ class FirstDatesTest extends CopiesFixture {
     assertThat(erasure(open).getFirstAnsweredAtMs()).isEqualTo(lastAtMs);
     assertThat(erasure(open).getFirstCompletedAtMs()).isEqualTo(lastAtMs);
     assertThat(erasure(answered).getFirstAnsweredAtMs()).isEqualTo(answeredAtMs);
+  }
+
+  @Test
+  void confirmationsThatItHasLostDoNotPostdateTheFirstAnswer() {
+    register(1, 3);
+    // The backup ends here. Each node then swept and confirmed, as its progress says at its start.
+    long id = erase();
+    recover();
+    long recoveredAtMs = now;
+    for (int node = 0; node < 3; node++) {
+      confirmAfterRecovery(node);
+    }
+    assertThat(waitsFor(id)).isEmpty();
+
+    long firstAtMs = erasure(id).getFirstAnsweredAtMs();
+    KnownBug.expectedToFail("L24", () -> assertThat(firstAtMs).isLessThan(recoveredAtMs));
   }
 }

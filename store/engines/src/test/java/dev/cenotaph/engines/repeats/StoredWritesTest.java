@@ -9,6 +9,7 @@ import static dev.cenotaph.engines.repeats.Verdict.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Rows;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
@@ -183,6 +184,41 @@ class StoredWritesTest {
       table.add(keyed("ann", 1, "k" + i));
     }
     assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(STORED);
+  }
+
+  @Test
+  void oneBulkLoadLeavesRoomForAnotherWritersKey() {
+    StoredWrites table = new StoredWrites(roomFor(160));
+    Stamp another = keyed("ann", 1, "order");
+    assertThat(table.judge(another)).isEqualTo(NEW);
+
+    assertThat(fill(table, "bulk")).isPositive();
+
+    Verdict verdict = table.judge(another);
+    assertThat(verdict).isIn(NEW, NO_ROOM);
+    KnownBug.expectedToFail("callers-11", () -> assertThat(verdict).isEqualTo(NEW));
+  }
+
+  @Test
+  void aCopyThatHasCaughtUpTakesTheKeyThatItsPrimaryWould() {
+    StoredWrites primary = new StoredWrites(roomFor(160));
+    List<Stamp> log = new ArrayList<>();
+    for (int i = 0; i < 405; i++) {
+      Stamp write = keyed("ann", 1, "k" + i);
+      assertThat(primary.judge(write)).isEqualTo(NEW);
+      primary.add(write);
+      log.add(write);
+      nanos += KEPT.toNanos() / 40;
+    }
+    Stamp next = keyed("ann", 1, "next");
+    assertThat(primary.judge(next)).isEqualTo(NEW);
+
+    StoredWrites follower = new StoredWrites(roomFor(160));
+    log.forEach(follower::add);
+
+    Verdict verdict = follower.judge(next);
+    assertThat(verdict).isIn(NEW, NO_ROOM);
+    KnownBug.expectedToFail("callers-12", () -> assertThat(verdict).isEqualTo(NEW));
   }
 
   private Bounds roomFor(int keys) {
