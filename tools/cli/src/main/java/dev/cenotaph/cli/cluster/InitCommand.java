@@ -130,10 +130,10 @@ public final class InitCommand extends ClusterCommand {
         .printf(
             "Then run \"cenotaph up --dir DIR\" on each host.%n"
                 + "Operators need cluster.json. Keep keys.json safe, and off the hosts.%n");
-    if (isNew && archive == null) {
+    if (isNew) {
       remarks()
           .printf(
-              "With no archive, the cluster first serves once you have run \"cenotaph hold confirm --dir %s\".%n",
+              "The cluster first serves once you have run \"cenotaph hold confirm --dir %s\".%n",
               dir);
     }
   }

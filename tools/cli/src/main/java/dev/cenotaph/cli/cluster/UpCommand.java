@@ -140,8 +140,8 @@ public final class UpCommand extends ClusterCommand {
         .println(
             "Still waiting."
                 + missing
-                + " A new cluster serves only once all its hosts have run \"cenotaph up\". If it has"
-                + " no archive, an operator must then run \"cenotaph hold confirm\".");
+                + " A new cluster serves only once all its hosts have run \"cenotaph up\". An"
+                + " operator must then run \"cenotaph hold confirm\".");
     progress().flush();
   }
 
