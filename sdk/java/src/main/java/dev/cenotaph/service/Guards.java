@@ -161,7 +161,8 @@ final class Guards {
   Held share(Connection tx, String subject, Beside beside, boolean inTurn) throws SQLException {
     if (dialect == Dialect.POSTGRESQL) {
       Database.RowReader<Held> held = row -> new Held(Standing.of(row), row.getBoolean(6));
-      return Database.query(tx, held, SHARE_IN_POSTGRESQL, inTurn ? subject : "", subject, subject).get(0);
+      return Database.query(tx, held, SHARE_IN_POSTGRESQL, inTurn ? subject : "", subject, subject)
+          .get(0);
     }
     boolean made = false;
     // Locking a missing guard locks its gap, in which two first writes would deadlock.

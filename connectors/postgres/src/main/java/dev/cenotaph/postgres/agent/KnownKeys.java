@@ -13,8 +13,9 @@ import java.util.TreeMap;
 
 /**
  * How far each sequence has got that gives out subjects' ids, keys which other tables join, or keys
- * that are refused once they have been swept. After a crash, a restore or a promotion it would give those out again, and a late write or a
- * waiting erasure would reach the next holder. Any thread may call.
+ * that are refused once they have been swept. After a crash, a restore or a promotion it would give
+ * those out again, and a late write or a waiting erasure would reach the next holder. Any thread
+ * may call.
  */
 final class KnownKeys {
   /** More keys may have been given out since the last look. */

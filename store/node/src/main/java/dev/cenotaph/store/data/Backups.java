@@ -360,7 +360,8 @@ public final class Backups implements BackupCatalog {
     markIn(folder).write(setAsideClock.latestMs());
   }
 
-  private Backup take(JournaledEngine engine, LogMarker applied, Room.Writing finishDraft) throws IOException {
+  private Backup take(JournaledEngine engine, LogMarker applied, Room.Writing finishDraft)
+      throws IOException {
     Path folder = root.resolve(nameOf(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     String id = folder.getFileName().toString();

@@ -66,7 +66,10 @@ public final class DiskRoom {
 
   /** The same for work that keeps its room. It leaves twice what the writes need to go on. */
   Room forLastingWorkIn(Path folder) {
-    return new Room(() -> LongMath.saturatedSubtract(roomIn(folder), LongMath.saturatedMultiply(2, allOwedBytes.get())));
+    return new Room(
+        () ->
+            LongMath.saturatedSubtract(
+                roomIn(folder), LongMath.saturatedMultiply(2, allOwedBytes.get())));
   }
 
   private boolean seemsFull(Path folder) {
