@@ -3,6 +3,121 @@
 These are suspicions that nobody has yet shown or ruled out. Each comes from an independent tester or a developer of that area, and speaks of the code as they saw it.
 A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [listed with the reason](leads-ruled-out.md).
 
+## After the fixes of 0.7.0
+
+Four independent testers tried some of the fixes, and found 23 bugs, of which 18 were new. So more are likely in the fixes that nobody has tried: those to Iceberg, Redis, buckets, recoveries, a lost log, mending, and PostgreSQL's failovers and subscribers.
+Nobody has tried the mends of those finds either. Most of the new tests were only seen to pass, and [a reading of the changed tests](bugs/changed-tests-of-0.7.0.md) lists some that are weaker.
+
+Seen once, on an overloaded machine:
+
+- In `PutBackDiskTest`, a write ended `Unknown` after all three copies had been killed. It was not traced. A start now waits for the members' marks (`WitnessedLog`), so look there first.
+- `RepeatedAppendTest` lost its leader while its JVM paused for 0.3 to 0.9 s at a time. An election begins after 600 ms.
+
+Not measured, or not done:
+
+- The fixes' cost to `main.json` was not measured. An only copy's full backups, and the witnesses' round for each signed document, are the likeliest to show.
+- The simulation's seeds no longer find the mutant `lease-ignores-drift`, which `LeasesTest` now catches. `new-disk-is-heard` took them 750 s on shared cores.
+- Some code for feature levels below 6 is left, though no node can run them.
+- Of the limits at peak load, only [peak-3](bugs/peak-3-splits-with-crashes-does-not-end.md) was traced. peak-2 and peak-4 to 7 were not, so they have no files.
+
+Built-in stores:
+
+- A bad block that a Lucene merge meets probably still ends the node. A blob over 1 MiB that fails as it streams starts no check.
+- Only a purge gives borrowed segments back. A split's cleaning restarts after a crash, and shows no progress.
+- An append log's `rows` that is put back to before the upgrade passes (0.6.0 deletes the stamp there, so its absence is allowed).
+- A node with old `rows` in one shard does not start at all. It could move that data aside and roll forward by itself.
+- The cost of an only copy's full backups under load was not measured (up to 4 bytes written per byte of log).
+- RocksDB now runs without `paranoid_checks` outside scratch copies. A failed sync of its folder during a flush would be retried, and not end the node.
+- A damaged replica with no room to mend asks for a fresh backup every 30 s, with no pause like `Reseed`'s. On an only copy each now copies the whole store and displaces an older backup.
+- `Room`'s claims are counted for the process and not for a disk. So a backup's claim on its own volume can fail a purge on the data's.
+- `shard-N-lost.json` is never deleted, and `KnownLoss.read` does not catch damage to it.
+- `removeOthers` holds the purger's lock through a search store's whole `shed`, so purges of erased rows wait for it.
+- `SeedSwap.carryOut` can now move the old log away before the new one is whole. A crash there leaves no log.
+
+The authority, recovery and clocks:
+
+- A member whose disk was emptied, and that keeps its name, still starts with no marks of commits. Only changes of members hand them over. A recovery does not either.
+- The marks of commits travel in one gRPC message (at most 512 bytes a copy); not tried with thousands of copies.
+- Each signed document now costs a fence command and a round of the witnesses. Bulk certificates were not timed.
+- No alert names a member whose clock is off.
+- operator-25: a leader whose bundle has an older token than the one that `store add` listed would revoke the newer. The remedy is another `--new-token`. Later members' tokens (member list) are not covered.
+- On a cluster that had takeovers before level 7, a shard with none since has exact counts only when its copies agree.
+- After a total loss, `SurvivingBackups.moved` chooses the copy with "the newest rows" by each node's own `taken_at`. A backup that is dated ahead, as in clocks-2, may have the newer copy shed. That could be rank 1.
+- `SurvivingOrders` chooses a recovered pause, limit or lease by the members' clocks.
+- A member with a fast clock refuses a sound hold as expired, and a sound due date as past (`HoldRoutes.place`, `ErasureRoutes.changeOrRefuse`).
+- `webhook-timestamp` is the leader's own clock, so a receiver that checks it would refuse every message for as long as that member leads.
+- `Purging` counts its deadline after a restart from the time of day, so a clock that was set back begins the hour again.
+- I did not try hubs with services, a change of CA under faults, moves or splits under TLS, wrong clocks with leases or recoveries, or a drifting monotonic clock.
+- operator-23 with three copies, with a damaged fence log, and with a kill within a second of the acknowledgement.
+- operator-21 for issued certificates, and for the last second of a busy cluster.
+- operator-22 on a replica or a rebuilt copy that takes an older backup, and on a bucket.
+- `NodeHome` is in the spool, which moves with `log_dir`. A log that is copied to a new `log_dir` without its spool may leave the old files unnamed.
+- `init --new-keys` with neither `keys.json` nor `hosts/` makes a new seal key with no warning.
+- Not tried: a hung archive, five members, `recover` under load, and repeating lost reopenings in their order.
+
+Holds and kept rows:
+
+- An answer of `old` in a lake covers undated rows that arrive before its round has ended.
+- Dropping the foreign key by which kept rows refer to a held parent row leaves the parent with no rule that asks about holds.
+- A fenced service that does not answer within 2 s is taken at its record when a subject is reopened.
+- `verify` does not check a certificate's `held`, which names no hold. A row that another subject's hold keeps shows a date that has passed, and no `held`.
+- `Sweeper`, `ObjectSweeper` and `UndatedRows` still call `reopenedBefore` for ordinary rows. Only kept rows and background stores go through `Erased.fateOf`.
+
+Services:
+
+- A restore into a running server that undoes only the last second's guards is trusted until the hub sets them again.
+- A PostgreSQL clone that is started with no promotion has its origin's name, and is distrusted only after its guards are behind for ten seconds.
+- A guard from a forgotten reopening is missed if the total loss came before a hub had passed that reopening, until a sweep or the patrol counts the subject.
+- The name of a PostgreSQL server needs `pg_walfile_name`, which hosted variants may lack. It is not tested on any.
+- While kept rows are in doubt (hunches-15), the erasure still says complete.
+- With several transaction managers and no primary one, the Spring starter makes its own, which may not flush JPA before the tally.
+- Under open-in-view with replica routing, `fence.read` checks in a read-only transaction, which may go to the replica and so need a hub.
+
+PostgreSQL:
+
+- A table that moves and is restored whole (`pg_restore -t`, then `attach`) is not treated as a loss of moves, and its rows are not compared with the swept keys.
+- A trigger that copies from an ordinary (deleted) row into another subject's ordinary row at an app's write passes as the app's own copy.
+- A `tsvector_update_trigger` column that 0.6.0 left stale by a wider `anonymize` (ledgers-9) is not found again at the upgrade. Neither is a copy whose trigger was dropped before the upgrade. Rows that ledgers-1 to 3, 5 or 6 left as nobody's cannot be told from live ones.
+- `marked_values` and `twin` draw triggers and replays, but no failovers.
+- The cost of recording keys in sweeps of tables with nullable links, and of the key check in tables with `moves`, was not measured.
+- I ran nothing on subscribers (ledgers-15 and 24), failovers (16 and 17), reloads (14), the race of ledgers-1, or ledgers-7 to 9, 11 and 21 to 23.
+- The replica refused 171 to 180 reads at a restart of the new agent, and 108 to 174 with the old. It now closes as the agent's session ends, so test a handover to a standby agent.
+- The upgrade's `doctor` names a copy but remembers nothing. A team that changes the trigger before it restarts the agent may get ledgers-13 again.
+- A trigger on an impersonal table that copies between personal columns is not read either.
+- Swept keys outlive `TRUNCATE ... RESTART IDENTITY`, which should act as owners-1 does.
+
+Kafka:
+
+- KafkaJS could commit receipts if the gate were given the consumer and an admin client. Then the hub could stop trimming by bare commits (kafka-7), and the rules for epochs could go.
+- The hub believes a broker that fetches the controllers' log and never applies it.
+- Kafka's client unpacks one whole record, so a record near the size of a hub's heap ends it. `max.decompressed.message.bytes` prevents that, and the hub does not require it.
+- A receipt does not show a consumer that read on across a restore of the brokers, if the new log had grown past it and its first record is older than the restore.
+- Two stores can name one topic with different groups, and nothing compares the hubs' files. Neither was changed.
+- A restored log that has the receipt's first record, and the same epoch at the consumer's place, passes both marks. My one try did not make the consumer read on.
+- Past 64 jumps the two oldest merge over records that were given, and the hub would then say that the group has skipped them.
+- An `Error` from a deserializer in a partition's first Java poll goes back nowhere, since `before` has only partitions that have been read.
+- A Java record with no header that cannot be parsed now throws `UnlabelledRecordException`, even if the poll was given a function that names subjects.
+
+Iceberg:
+
+- Flink's and Kafka Connect's commit marks are repeated, but neither engine was run. A stream that writes a branch other than `main` has its marks kept only because the branch's own commits are never expired.
+- Unused delete files are dropped only in a round that has something to expire. One whose rows the owners had already compacted and expired keeps its partition values.
+- Each expiry searches and counts every waiting copy of the table, so with the defaults a day reads two columns of up to seven copies. This was not measured.
+- A subject column that is stored unsigned, with values above the signed range, was not tried.
+- testing/outside/lake.py still takes turns with deletions and kills.
+
+Redis and buckets:
+
+- A preview of a bucket's subject lists every object within 10 s, so it fails for a very large one. It needs a way to say "at least".
+- A bucket that ignores deletions of a subject of 1,000 objects or more is swept for ever with no error.
+- Redis's patrol does not look for unencoded ids, so such a key written after an erasure is met only by a recheck.
+- Sweeps and the survey of a prefix in SeaweedFS could use the calls that fail loudly (objects-3). The survey uses only the listing of versions.
+- Holds were only read, and not run, with either store. Nor were real evictions, a standby agent, Valkey, or a Redis of millions of keys.
+- With the filer down, a versioned SeaweedFS answers `GetObject` with 404 after 12.7 s. Only the hub's timeout of 8 s keeps an export from leaving the file out.
+- `FolderPages.cut` lists the whole folder twice for each page, so a large subject's export from versioned SeaweedFS should pass its 15 s.
+- A bucket's patrol rests 99 times as long as it works, and keeps no bookmark. A million objects should take hours, where s3.md says ten minutes.
+- With a long lease and a dead agent, a Redis write should wait 13 s, where the manual says 10.
+
 ## After the new write path, the shared nodes and the new stores
 
 Three testers each gave a few minutes to the new features, and reproduced eight bugs in the local fence, holds and Iceberg. So more are likely, and nobody has tried their fixes.

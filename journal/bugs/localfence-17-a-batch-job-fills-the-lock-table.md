@@ -8,4 +8,6 @@ Found by an independent tester of the services' libraries. One transaction that 
 
 **Test.** `WaitsTest.aTransactionTakesFewOfPostgresLocks`.
 
-**Cost.** Those subjects' other writes wait for the job.
+**What failed.** The first fix held those rows alone, which [deadlocked two jobs](guards-3-two-large-jobs-deadlock.md).
+
+**Cost.** Those subjects' writes do not queue behind a waiting sweep.

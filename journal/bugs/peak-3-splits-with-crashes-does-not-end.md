@@ -16,6 +16,6 @@
 
 The bench's only waiting thread was in `Faults.awaitReshapes`, for that split. The splits of the queue, the append log and the blob store had ended during the traffic.
 
-**Cause.** This run had no hang. It is [limits-2](../leads.md) in a key-value store: a cleaning rests half of the time even on an idle node, takes two copies at a time, and ends with a whole purge and a backup. Which of those took the 105 s was not measured. The run of 460 s may have had a further cause.
+**Cause.** This run had no hang. It is [limits-2](limits-2-search-split-falls-behind.md) in a key-value store: a cleaning rests half of the time even on an idle node, takes two copies at a time, and ends with a whole purge and a backup. Which of those took the 105 s was not measured. The run of 460 s may have had a further cause.
 
 **Not yet done.** The rule that a cleaning is fixed at the cut, rests only while there are writes to protect, and shows its progress. The same run made 31 million retries during its bursts, which was not traced.
