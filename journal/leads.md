@@ -5,7 +5,7 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 
 ## After the fixes of 0.7.0
 
-Four independent testers tried some of the fixes, and found 23 bugs, of which 18 were new. So more are likely in the fixes that nobody has tried: those to Iceberg, Redis, buckets, recoveries, a lost log, mending, and PostgreSQL's failovers and subscribers.
+Four independent testers tried some of the fixes, and found 23 bugs, of which the fixes had caused 16. So more are likely in the fixes that nobody has tried: those to Iceberg, Redis, buckets, recoveries, a lost log, mending, and PostgreSQL's failovers and subscribers.
 Nobody has tried the mends of those finds either. Most of the new tests were only seen to pass, and [a reading of the changed tests](bugs/changed-tests-of-0.7.0.md) lists some that are weaker.
 
 Seen once, on an overloaded machine:
