@@ -74,16 +74,16 @@ class KafkaTrimmingTest extends KafkaFixture {
             }
           });
       stage.workUntil(gate, consumer, "read");
-      stage.send("rejoined", 1, "unread", "next");
+      stage.send("rejoined", 1, "unread", "seen");
       skips.set(true);
       consumer.enforceRebalance();
       var polled = gate.poll(consumer, Duration.ofMinutes(1));
-      assertThat(polled.records()).map(job -> job.record().value()).containsExactly("next");
+      assertThat(polled.records()).map(job -> job.record().value()).containsExactly("seen");
       consumer.commitSync(polled.nextOffsets());
     }
     stage.command(0, "store", "resume", "rejoined");
-    stage.awaitPending(cluster.erase("next"), "rejoined", "waiting_for", "has skipped records");
-    assertThat(stage.raw("rejoined")).containsExactly("unread", "next");
+    stage.awaitPending(cluster.erase("seen"), "rejoined", "waiting_for", "has skipped records");
+    assertThat(stage.raw("rejoined")).containsExactly("unread", "seen");
   }
 
   @Test
