@@ -87,6 +87,7 @@ class RightsTest {
           Peer/AwaitVouched: authority-1
           Peer/Cleared: authority-1
           Peer/Restorable: authority-1
+          Peer/ShareCommits: authority-1
           Peer/Sighted: authority-1
           Peer/Time: authority-1
           Shards/Watch: operator auditor writer other-writer authority-1 copy-0 notes-0
