@@ -12,6 +12,7 @@ Seen once, on an overloaded machine:
 
 - In `PutBackDiskTest`, a write ended `Unknown` after all three copies had been killed. It was not traced. A start now waits for the members' marks (`WitnessedLog`), so look there first.
 - `RepeatedAppendTest` lost its leader while its JVM paused for 0.3 to 0.9 s at a time. An election begins after 600 ms.
+- At a load average of 270 on 32 cores, `SlowLeaderTest`, `RatisFaultsTest.aLeaderWhoseHandOverFailsAtOnceTakesWrites` and the Java library's `ConformanceTest` on MySQL each missed a deadline. The replication's code has not changed since 0.6.0. None was traced further.
 
 Not measured, or not done:
 

@@ -6,7 +6,9 @@
 
 **Cause.** `ArchiveDebut` took a disk with no record for one that had never had another setting, so the archive stood in for the store nodes at once.
 
-**Fix.** An empty disk vouches for nothing. The archive counts at once only if the disk says that it has counted before. A new cluster needs no exception, since its store nodes witness within a second or two.
+**Fix.** An empty disk vouches for nothing. The archive counts at once only if the disk says that it has counted before. It also counts if the member had caught up before any store node first started, since every mark is then from after it was set.
+
+The first fix had no such exception, because a new cluster's store nodes witness within a second or two. `LastArchiveTest` then failed once in ten cases. It killed the only store within that time, two members' archives never came to count, and no erasure was acknowledged.
 
 Keeping the record in the replicated state would spare a new member the wait. It was not built, because it needs feature level 7 and would leave the bug open until the raise.
 

@@ -135,7 +135,7 @@ public final class AuthorityServer implements AutoCloseable {
     LevelsService levels = new LevelsService(replica, known, logic.witnesses()::cleared);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     BackupRoute backups = new BackupRoute(config, replication, audit);
-    var debut = new ArchiveDebut(data, config.archive(), logic.witnesses()::witnessNewMark);
+    var debut = new ArchiveDebut(data, config.archive(), logic.witnesses()::witnessStart);
     var lastArchive = new LastArchive(data);
     Archiver archiver =
         config.archive() == null

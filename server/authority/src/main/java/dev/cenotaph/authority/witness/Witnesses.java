@@ -107,6 +107,7 @@ public final class Witnesses {
   private @Nullable Access access;
   private long contactDueAt;
   private boolean pacing;
+  private volatile boolean precedesStores;
 
   public Witnesses(
       Loop loop, Replica replica, RollbackCheck check, Presence presence, String clusterId) {
@@ -128,6 +129,7 @@ public final class Witnesses {
    */
   public void begin(Access ready, boolean joined) {
     access = ready;
+    precedesStores = replica.read(view -> view.startedNodes().isEmpty()).orElse(false);
     contactDueAt = loop.nanos() + (joined ? SILENCE : RollbackCheck.FIRST_CONTACT).toNanos();
     check.begin();
     replica.watch(loop, () -> electorate.reviewSoon(ready));
@@ -189,10 +191,18 @@ public final class Witnesses {
   }
 
   /**
+   * Completes once the store nodes would expose this member's disk from before its start. If it had
+   * caught up before any of them first started, every mark of theirs would. Any thread may call.
+   */
+  public CompletableFuture<?> witnessStart() {
+    return precedesStores ? completedFuture(null) : witnessNewMark();
+  }
+
+  /**
    * Commits a command that changes nothing, and waits however long it takes for the store nodes to
    * witness it, as they would an erasure. It fails if it cannot commit. Any thread may call.
    */
-  public CompletableFuture<?> witnessNewMark() {
+  CompletableFuture<?> witnessNewMark() {
     Change nothing = Change.newBuilder().setControl(Control.newBuilder().setAudited(0)).build();
     return CompletableFuture.supplyAsync(this::clearedAccess, loop)
         .thenCompose(ready -> ready.commit(nothing))

@@ -45,6 +45,11 @@ class WitnessesTest extends AuthorityFixture {
   private static final Mark MADE_UP = Mark.newBuilder().setNumber(1000).setId(7).build();
 
   @Test
+  void theArchiveOfANewClusterNeedsNoStoreNodeToBeUp() {
+    assertThat(node(0).witnesses().witnessStart()).isCompleted();
+  }
+
+  @Test
   void aHoldAndAnErasureWaitForHalfOfTheStoreNodes() {
     NODES.forEach(node -> greet(node, NONE));
     List<CompletableFuture<?>> changes = List.of(settled(hold()), erasure());
