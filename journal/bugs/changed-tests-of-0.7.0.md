@@ -77,3 +77,7 @@ No independent reader has checked these.
 - `KeyClockTest` is new in this release. Its fast clocks are now expected to fail (clocks-1).
 - `clinic.sql` had gained a history trigger that shows ledgers-6. It left again with that fix, and `UnlinkedRowsTest` now has ledgers-5 and ledgers-6 as expected failures.
 - The mutant `lease-ignores-drift` is now caught by a unit test. It was always the simulation's rarest, and after the seeds took new paths, about a quarter of an hour's search had not met it. The simulation itself is unchanged, but nothing now shows that it can find this flaw.
+
+## After that reading
+
+Two cases of `JoinedRowsTest` and one of PostgreSQL's `UpgradeTest` sweep after a crash or the load of a dump, in a database that has rows of nobody's. Since the fix of ledgers-16, such a sweep waits for `accept_lost_moves`. They now assert that refusal, accept, and go on unchanged. `RightsTest` lists the members' call `Peer/ShareCommits`. No second reader has checked these changes.

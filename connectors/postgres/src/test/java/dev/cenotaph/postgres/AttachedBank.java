@@ -128,6 +128,12 @@ public abstract class AttachedBank {
     position = installed;
   }
 
+  /** After a crash or a restore, a row of nobody's may have had a claim that was lost. */
+  public final void assertNoSweepUntilLostMovesAreAccepted(String subject) throws SQLException {
+    assertThatThrownBy(() -> sweep(subject, 1)).hasMessageContaining("accept_lost_moves");
+    server.sql("SELECT cenotaph.accept_lost_moves(max(lost_ms)) FROM cenotaph.move_group");
+  }
+
   /** The position of the newest fence. */
   public final long logPosition() {
     return position;

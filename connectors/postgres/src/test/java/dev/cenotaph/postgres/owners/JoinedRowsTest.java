@@ -155,6 +155,7 @@ class JoinedRowsTest extends AttachedBank {
     open();
 
     assertThat(left("1")).isEqualTo(1);
+    assertNoSweepUntilLostMovesAreAccepted("1");
     assertThat(erase("1")).isEqualTo(1);
   }
 
@@ -226,6 +227,7 @@ class JoinedRowsTest extends AttachedBank {
     open();
 
     assertFails("CE001", client, "INSERT INTO letters VALUES ('pat@x')");
+    assertNoSweepUntilLostMovesAreAccepted("2");
     assertThat(erase("2")).isEqualTo(5);
   }
 
