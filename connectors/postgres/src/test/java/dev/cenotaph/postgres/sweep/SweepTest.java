@@ -53,6 +53,7 @@ class SweepTest extends AttachedBank {
             "SECURITY DEFINER",
             "INSERT INTO public.notes SELECT customer, 'seen' FROM public.accounts WHERE OLD.id = 1"));
     server.sql("ALTER FUNCTION on_delete OWNER TO app");
+    accept("public.notes.body");
     fence("ann", 2);
     store.engine().revoke();
 
