@@ -80,4 +80,4 @@ No independent reader has checked these.
 
 ## After that reading
 
-Two cases of `JoinedRowsTest`, and one each of PostgreSQL's `UpgradeTest` and `UpgradeRefusalsTest`, sweep after a crash or the load of a dump, in a database that has rows of nobody's. Since the fix of ledgers-16, such a sweep waits for `accept_lost_moves`. They now assert that refusal, accept, and go on unchanged. One more trigger of `SweepTest` has its column accepted. `RightsTest` lists the members' call `Peer/ShareCommits`. No second reader has checked these changes.
+Two cases of `JoinedRowsTest` sweep after a crash or the load of a dump, in a database that has rows of nobody's. Since the fix of ledgers-16, such a sweep waits for `accept_lost_moves`. They now assert that refusal, accept, and go on unchanged. The fixtures of PostgreSQL's upgrades and of `DiscoveryTest` put another database under the bank's agent, which took it for a restore. They now give it an agent of its own. One more trigger of `SweepTest` has its column accepted. `RightsTest` lists the members' call `Peer/ShareCommits`. No second reader has checked these changes.

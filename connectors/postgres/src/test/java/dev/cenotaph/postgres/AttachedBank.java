@@ -23,6 +23,7 @@ import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -132,6 +133,12 @@ public abstract class AttachedBank {
   public final void assertNoSweepUntilLostMovesAreAccepted(String subject) throws SQLException {
     assertThatThrownBy(() -> sweep(subject, 1)).hasMessageContaining("accept_lost_moves");
     server.sql("SELECT cenotaph.accept_lost_moves(max(lost_ms)) FROM cenotaph.move_group");
+  }
+
+  /** For another database than the bank. The bank's agent would take it for a restore. */
+  public final void replaceAgent() throws IOException {
+    folder = Files.createTempDirectory(folder, "agent");
+    history = ByteString.EMPTY;
   }
 
   /** The position of the newest fence. */

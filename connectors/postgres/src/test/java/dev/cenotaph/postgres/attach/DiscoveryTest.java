@@ -198,6 +198,7 @@ class DiscoveryTest extends AttachedBank {
 
   private Draft discover(String schema, String root) throws Exception {
     server.newDatabase();
+    replaceAgent();
     server.sql(schema);
     return Discovery.draft(server.url("postgres"), List.of(root));
   }

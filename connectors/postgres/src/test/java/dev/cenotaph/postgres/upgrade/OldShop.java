@@ -39,6 +39,7 @@ abstract class OldShop extends AttachedBank {
   /** It lists those of the tables that the dump has. */
   final void load(String dump, String entries) throws Exception {
     store.close();
+    replaceAgent();
     server.load("upgrade/" + dump + ".sql.gz");
     server.sql(
         "UPDATE cenotaph.state SET node = 'test', installed_by = pg_current_xact_id(); GRANT ALL ON ALL TABLES IN SCHEMA public TO app");

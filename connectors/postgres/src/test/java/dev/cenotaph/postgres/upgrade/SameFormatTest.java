@@ -3,14 +3,11 @@ package dev.cenotaph.postgres.upgrade;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.fence.SharedScripts;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,15 +25,12 @@ class SameFormatTest extends OldShop {
 
   @ParameterizedTest
   @ValueSource(strings = {"format-5", "release-0.6.0"})
-  void itServesThroughoutAndEndsAsIfItHadBeenAttached(String dump, @TempDir Path another)
-      throws Exception {
+  void itServesThroughoutAndEndsAsIfItHadBeenAttached(String dump) throws Exception {
     load(dump, entries("shop-with-choices.json"));
     // The dump has no privileges.
     server.sql(SharedScripts.GRANTS);
     server.sql("INSERT INTO cenotaph.impersonal VALUES ('reference', '*')");
     List<String> before = rows();
-    folder = another;
-    history = ByteString.EMPTY;
     reopen();
     // Only the load of a dump asks for this.
     server.sql("SELECT cenotaph.accept_lost_moves(max(lost_ms)) FROM cenotaph.move_group");

@@ -83,8 +83,6 @@ class UpgradeRefusalsTest extends OldShop {
 
     assertThat(export("ann")).noneMatch(row -> row.contains("receiver"));
     fence("ann", 2);
-    // The dump was loaded under a running store, as in a restore.
-    assertNoSweepUntilLostMovesAreAccepted("ann");
     sweep("ann", 99);
     assertThat(sql(app, "SELECT concat(sender, '>', receiver) FROM transfers"))
         .containsExactly(">bob");

@@ -69,8 +69,6 @@ class UpgradeTest extends OldShop {
     assertFails("CE001", app, "UPDATE receipts SET payer = 'Cy' WHERE id = 2");
 
     behindTheFence("UPDATE bills SET at = '1901-01-01'; UPDATE mails SET at = '1901-01-01'");
-    // The dump was loaded under a running store, as in a restore.
-    assertNoSweepUntilLostMovesAreAccepted("cy");
     // A node asks about holds before it sweeps.
     for (String row :
         server.sql("SELECT concat_ws(' ', position, subject, generation) FROM cenotaph.erasure")) {
